@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,21 +45,11 @@ func (s *Session) Create(ctx context.Context, key string, value []byte, options 
 //
 // A lease that the session has inherited is returned at once, and no longer fails back once the cell has heard.
 func (s *Session) Request(ctx context.Context, key string) (*Lease, error) {
-	s.countRequests(key, 1)
-	defer s.countRequests(key, -1)
 	l, err := s.acquire(ctx, key, terms{queue: true, existing: true, recall: true})
 	if err == nil && l.pushed {
 		l.kept.Do(func() { go l.keep() })
 	}
 	return l, err
-}
-
-func (s *Session) countRequests(key string, change int) {
-	s.mu.Lock()
-	defer s.unlock()
-	if s.requests[key] += change; s.requests[key] == 0 {
-		delete(s.requests, key)
-	}
 }
 
 // keep tells the cell that the controller has asked for a lease that came unasked.
@@ -256,16 +247,22 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 			return l, nil, nil
 		case earlier.queued() && w.create != nil:
 			s.unlock()
-			return nil, nil, failf(ErrExists, "the session is already waiting for %q", key)
+			// Only the cell knows whether the record has been deleted, and the wait ended with it.
+			if _, err := s.client.Get(w.ctx, key); !errors.Is(err, ErrNotFound) {
+				return nil, nil, cmp.Or(err, failf(ErrExists, "%q exists already", key))
+			}
+			busy = earlier.cleared
+			s.mu.Lock()
 		case earlier.queued() && !w.queue:
 			s.unlock()
 			return nil, nil, failf(ErrHeld, "the session is already waiting for %q", key)
 		case earlier.queued() && w.recall && !earlier.recalls:
 			s.unlock()
-			if err := w.displace(earlier); err != nil {
+			if err := w.recallFor(earlier); err != nil {
 				return nil, nil, err
 			}
-			continue
+			w.patient, busy = true, earlier.cleared
+			s.mu.Lock()
 		case earlier != nil:
 			w.patient = w.patient || earlier.queued()
 			busy = earlier.cleared
@@ -274,8 +271,6 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 				l.dropped = make(chan struct{})
 			}
 			busy = l.dropped
-		case w.queue && !w.recall && s.requests[key] > 0:
-			// The request goes first, and its lease serves both.
 		default:
 			defer s.unlock()
 			return nil, w.send(key), nil
@@ -290,23 +285,34 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 	return nil, nil, errStoppedWaiting
 }
 
-// displace has a plain claim make way for a request. It loses its place in the queue, so not for one that is sure to fail.
-func (w *waiter) displace(earlier *claim) error {
-	s := w.session
-	record, err := s.client.Get(w.ctx, earlier.key)
-	if err != nil {
+// recallFor has the cell recall the record for a claim that is in its queue, whose lease then serves both callers.
+// Nothing takes that back while the claim waits.
+func (w *waiter) recallFor(earlier *claim) error {
+	s, outcome := w.session, make(chan error, 1)
+	go func() {
+		_, err := s.do(earlier.key, func(id uint64, _ bool) *kestrelv1.Operation {
+			request := &kestrelv1.AcquireRequest{Key: earlier.key, RequestId: id, IfExists: true, RecallFor: earlier.id}
+			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
+		})
+		outcome <- err
+	}()
+	select {
+	case <-w.ctx.Done():
+		w.uncertain = true
+		return errStoppedWaiting
+	case err := <-outcome:
+		w.uncertain = w.uncertain || err == nil || errors.Is(err, ErrUnknown)
+		if errors.Is(err, ErrNotFound) {
+			// The claim is over, and the session will hear how.
+			return nil
+		}
+		s.mu.Lock()
+		defer s.unlock()
+		if err == nil {
+			earlier.recalls, earlier.whole = true, true
+		}
 		return err
 	}
-	s.mu.Lock()
-	defer s.unlock()
-	switch pool := s.controller.Pool; {
-	case !earlier.queued():
-	case record.Owner != "" && (pool == "" || pool != record.Pool):
-		return failf(ErrHeld, "%q is held by %s, which is not of the session's pool", earlier.key, record.Owner)
-	default:
-		earlier.restart()
-	}
-	return nil
 }
 
 func (w *waiter) send(key string) *claim {

@@ -240,24 +240,44 @@ func TestARequestDoesNotWaitBehindItsSessionsPlaceInTheQueue(t *testing.T) {
 		queued := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
 		first := s.a.next()
 		first.queue(at(1, 10, 0))
-		_, err := s.session.Create(s.Context(), key, nil)
-		s.is(err, client.ErrExists)
+		ask := func(ctx context.Context) (<-chan error, request) {
+			outcome := start(func() error { _, err := s.session.Request(ctx, key); return err })
+			recall := s.a.next()
+			s.holds(recall.GetAcquire().GetRecallFor() == first.GetAcquire().RequestId, "the node got %v", recall.Operation)
+			return outcome, recall
+		}
 
-		request := func() error { _, err := s.session.Request(s.Context(), key); return err }
-		s.a.locked(func() { s.a.readable, s.a.record = true, &kestrelv1.Record{Owner: "owner@site", Pool: "another"} })
-		outcome := start(request)
-		time.Sleep(time.Second)
-		s.holds(len(outcome) == 1, "the request waits")
+		outcome, recall := ask(s.Context())
+		recall.fail(kestrelv1.Failure_HELD)
 		s.is(<-outcome, client.ErrHeld)
-		s.a.expectNothing()
 
-		s.a.locked(func() { s.a.record = &kestrelv1.Record{Owner: "owner@site", Pool: "p"} })
-		outcome = start(request)
-		s.cancelOf(first).succeed()
-		second := s.a.next()
-		s.holds(second.GetAcquire().GetRecall(), "the node got %v", second.Operation)
-		second.grant(7, at(1, 10, 0))
+		ctx, giveUp := context.WithCancel(s.Context())
+		outcome, recall = ask(ctx)
+		giveUp()
+		s.is(<-outcome, client.ErrUnknown)
+		recall.succeed()
+
+		outcome, recall = ask(s.Context())
+		recall.succeed()
+		s.a.expectNothing()
+		s.a.push(at(1, 10, 1), bundled(key, 7, first.GetAcquire().RequestId, false))
 		s.is(<-outcome, nil)
 		s.is(<-queued, nil)
+	})
+}
+
+func TestACreateAsksTheCellWhetherARecordThatItsSessionWaitsForExists(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		queued := start(func() error { _, err := s.session.Acquire(s.Context(), key, client.IfExists()); return err })
+		first := s.a.next()
+		first.queue(at(1, 10, 0))
+		create := func() error { _, err := s.session.Create(s.Context(), key, nil); return err }
+		s.a.locked(func() { s.a.readable = true })
+		s.is(create(), client.ErrExists)
+
+		s.a.locked(func() { s.a.deleted = true })
+		outcome := start(create)
+		time.Sleep(time.Second)
+		s.holds(len(outcome) == 0 && len(queued) == 0, "a call has ended before the session heard of the delete")
 	})
 }

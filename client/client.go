@@ -40,8 +40,6 @@ type Client struct {
 	scoutKey  string
 	// reached is whether any node has ever accepted a connection.
 	reached bool
-	// site is that of the first listed node, once that has named it.
-	site atomic.Pointer[string]
 	// reader, if set, has served reads that the current node did not.
 	reader atomic.Pointer[node]
 

@@ -58,11 +58,9 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 
 	n.control.Connect()
 	data, codec := kestrelv1.NewOwnershipClient(n.data), grpc.ForceCodecV2(kestrelv1.Codec{})
-	var request *kestrelv1.OpenSessionRequest
 	var opened *kestrelv1.OpenSessionResponse
 	err = s.tell(ctx, func() (err error) {
-		request = s.openRequest()
-		opened, err = data.OpenSession(ctx, request)
+		opened, err = data.OpenSession(ctx, s.openRequest())
 		return err
 	})
 	if err != nil {
@@ -73,9 +71,6 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		s.neighbours = opened.Neighbours
 	}
 	s.unlock()
-	if request.Site == "" && n.addr == s.client.listed[0] {
-		s.client.site.Store(&opened.Site)
-	}
 	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err
 	}

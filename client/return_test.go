@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,7 +50,8 @@ func TestAnOpenThatItsCallerGaveUpMovesNoSession(t *testing.T) {
 	})
 }
 
-func TestASessionThatOpensAtANeighbourHasTheSiteOfTheFirstNode(t *testing.T) {
+// The first node's site may have been retired since, and a handoff looks for a session only near the site in its name.
+func TestASessionHasTheSiteOfTheNodeThatOpenedIt(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
 		time.Sleep(time.Second)
@@ -59,31 +59,7 @@ func TestASessionThatOpensAtANeighbourHasTheSiteOfTheFirstNode(t *testing.T) {
 		next, err := s.client.Open(s.Context(), client.Controller{Name: "next"})
 		s.is(err, nil)
 		s.b.locked(func() { s.holds(s.b.opened.GetName() == "next", "the session is not at the neighbour") })
-		s.holds(next.Site() == "site", "the site is %q", next.Site())
-	})
-}
-
-func TestAClientThatLeftBeforeItsFirstSessionAsksTheFirstNodeForItsSite(t *testing.T) {
-	playAlone(t, func(s *scene) {
-		var down atomic.Bool
-		down.Store(true)
-		c, err := client.Dial([]string{"a:1", "b:1"}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			if addr == "b:1" {
-				return s.b.listener.DialContext(ctx)
-			} else if down.Load() {
-				return nil, net.ErrClosed
-			}
-			return s.a.listener.DialContext(ctx)
-		}))
-		s.is(err, nil)
-		defer c.Close()
-		for _, want := range []string{"other", "site"} {
-			next, err := c.Open(s.Context(), client.Controller{Name: "next"})
-			s.is(err, nil)
-			s.holds(next.Site() == want, "the site is %q, not %q", next.Site(), want)
-			down.Store(false)
-			time.Sleep(time.Second)
-		}
+		s.holds(next.Site() == "other", "the site is %q", next.Site())
 	})
 }
 

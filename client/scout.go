@@ -51,7 +51,7 @@ func (s *Session) awaitFirstNode(ctx context.Context, l *link, better chan<- *no
 }
 
 // returnToFirstNode does for the client what awaitFirstNode does for a session, since the one that took it
-// away may close.
+// away may close. The current node names each new session's site.
 func (c *Client) returnToFirstNode(first *node) {
 	for proofs := 0; sleep.For(c.life, returnPeriod); {
 		c.mu.Lock()

@@ -51,10 +51,10 @@ type scriptedNode struct {
 	// It does not reach cutCell even so. Every key is in cell 1.
 	cutCell uint64
 	site    string
-	// record is what a read finds, and sites has each session's, as the first opening named it.
-	record *kestrelv1.Record
-	sites  map[string]string
-	drains []error
+	// deleted says that a read finds no record, and sites has each session's, as the first opening named it.
+	deleted bool
+	sites   map[string]string
+	drains  []error
 	// blockedCells goes with blocked.
 	blockedCells []uint64
 	lastRenewal  *kestrelv1.RenewRequest
@@ -168,14 +168,14 @@ func (n *scriptedNode) Get(_ context.Context, r *kestrelv1.GetRequest) (_ *kestr
 	if strings.HasPrefix(r.Key, "site/") {
 		return nil, status.Error(codes.PermissionDenied, r.Key)
 	}
-	response := &kestrelv1.GetResponse{}
 	n.locked(func() {
 		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, 1) {
 			err = errors.New("no majority")
+		} else if n.deleted {
+			err = status.Error(codes.NotFound, r.Key)
 		}
-		response.Record = n.record
 	})
-	return response, err
+	return &kestrelv1.GetResponse{}, err
 }
 
 func (n *scriptedNode) Renew(_ context.Context, renewal *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {

@@ -69,8 +69,6 @@ type Session struct {
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.
 	discarded map[string]Fence
-	// requests counts the calls of Request for each key.
-	requests map[string]int
 	// cancelling holds the IDs of the acquires whose cancels are on their way.
 	cancelling        map[uint64]struct{}
 	renewals          renewals
@@ -105,7 +103,6 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		bundles:     map[bundleName][]*Lease{},
 		attachments: map[uint64]*attachment{},
 		moving:      map[string]*lifeline{},
-		requests:    map[string]int{},
 		discarded:   map[string]Fence{},
 		cancelling:  map[uint64]struct{}{},
 	}
@@ -119,9 +116,6 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 			if n != tried {
 				// The last node may know the token with another site, and would then refuse the session.
 				tried, s.token, s.site = n, rand.Text(), ""
-			}
-			if n.addr != c.listed[0] {
-				s.takeFirstSite(ctx)
 			}
 			if first, err = s.connect(ctx, n); err == nil {
 				go s.run(first)
@@ -137,25 +131,6 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 			s.stop()
 			return nil, ReadError(err)
 		}
-	}
-}
-
-// takeFirstSite gives a session that opens at another node the site of the first listed one, if that can be known.
-// Failback, successors and the drain of a site all go by it.
-func (s *Session) takeFirstSite(ctx context.Context) {
-	c := s.client
-	if first, err := c.node(c.listed[0]); err == nil && c.site.Load() == nil && connected(first.data) {
-		ctx, cancel := context.WithTimeout(ctx, answerHeadStart)
-		defer cancel()
-		request := &kestrelv1.OpenSessionRequest{Name: s.controller.Name, Guest: true}
-		if opened, err := kestrelv1.NewOwnershipClient(first.data).OpenSession(ctx, request); err == nil {
-			c.site.Store(&opened.Site)
-		}
-	}
-	if site := c.site.Load(); site != nil {
-		s.mu.Lock()
-		defer s.unlock()
-		s.site = *site
 	}
 }
 
@@ -183,8 +158,7 @@ func (s *Session) unlock() {
 	}
 }
 
-// Site is that of the client's first node or, if that has never answered, of the node at which the session
-// was opened. Others know the controller as name@site.
+// Site is where the session was opened. Others know the controller as name@site.
 func (s *Session) Site() string {
 	s.mu.Lock()
 	defer s.unlock()

@@ -8,9 +8,9 @@
 - **Fix:** the client returns by itself, once its first node has answered for 3 s and failed no read that the other served.
   Reports always try the listed nodes first. A failed `Open` moves the client only if the node is at fault. A session whose link breaks tries the node that it was at first, wherever its client is.
 - **Cost:** a probe and up to two reads a second while a client is away.
-- **A gap in it,** noted by the developers: a session that was opened while the client was away had the other node's site, so failback, successors and a site's drain took it for another controller.
-  The client now remembers its first node's site, or asks for it if that node is connected, which can add 0.3 s to `Open`
-  (`TestASessionThatOpensAtANeighbourHasTheSiteOfTheFirstNode` and `TestAClientThatLeftBeforeItsFirstSessionAsksTheFirstNodeForItsSite`, which failed before).
-- **Left:** a program whose first node has never answered knows only its address. Its sessions have the site of the node that opens them.
+- **Left:** a session that is opened while the client is away, those 3 s included, has the other node's site, as `Session.Site` says.
+- **Tried and undone:** giving such a session the site of the first node, so that failback, successors and a site's drain would know it. A model-run test showed that this was worse.
+  A standby took the name of a retired site and never inherited (`history/new-session-takes-retired-site`), and a handoff looked for its session near a dead node
+  (`history/handoff-misses-session-opened-elsewhere`). `TestASessionHasTheSiteOfTheNodeThatOpenedIt` holds the rule.
 - **Tests:** `TestAClientReturnsToItsFirstNodeWithoutTheSessionThatLeftIt`, `TestAnOpenThatItsCallerGaveUpMovesNoSession` and
   `TestReportsGoToTheOnlyListedNodeThoughASessionHasLeftIt` in `client`. Python has one address and never moves.

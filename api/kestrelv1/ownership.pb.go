@@ -1410,7 +1410,10 @@ type AcquireRequest struct {
 	Renewal uint64 `protobuf:"varint,9,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	// Grant nothing, but make the lease that the session has under this fence, and its bundle, count as
 	// acquired, so that no failback takes them. It fails with FENCED if that has ended or is recalled.
-	KeepFence     uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
+	KeepFence uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
+	// Take no place in the queue, but have the session's acquire with this request ID go on in its own
+	// place as if it had set `recall`. It fails with NOT_FOUND if that is not waiting, or with HELD.
+	RecallFor     uint64 `protobuf:"fixed64,11,opt,name=recall_for,json=recallFor,proto3" json:"recall_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1514,13 @@ func (x *AcquireRequest) GetRenewal() uint64 {
 func (x *AcquireRequest) GetKeepFence() uint64 {
 	if x != nil {
 		return x.KeepFence
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetRecallFor() uint64 {
+	if x != nil {
+		return x.RecallFor
 	}
 	return 0
 }
@@ -3983,7 +3993,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05epoch\x18\v \x01(\x04R\x05epoch\"/\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
-	"\x14CloseSessionResponse\"\xa5\x02\n" +
+	"\x14CloseSessionResponse\"\xc4\x02\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3997,7 +4007,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\arenewal\x18\t \x01(\x04R\arenewal\x12\x1d\n" +
 	"\n" +
 	"keep_fence\x18\n" +
-	" \x01(\x04R\tkeepFence\"\x81\x01\n" +
+	" \x01(\x04R\tkeepFence\x12\x1d\n" +
+	"\n" +
+	"recall_for\x18\v \x01(\x06R\trecallFor\"\x81\x01\n" +
 	"\bCreation\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
 	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x1a.\n" +

@@ -1118,6 +1118,12 @@ func (m *AcquireRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecallFor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecallFor))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.KeepFence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepFence))
 		i--
@@ -3796,6 +3802,9 @@ func (m *AcquireRequest) SizeVT() (n int) {
 	}
 	if m.KeepFence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepFence))
+	}
+	if m.RecallFor != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7629,6 +7638,16 @@ func (m *AcquireRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallFor", wireType)
+			}
+			m.RecallFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecallFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15709,6 +15728,16 @@ func (m *AcquireRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallFor", wireType)
+			}
+			m.RecallFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecallFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

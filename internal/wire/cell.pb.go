@@ -1057,7 +1057,9 @@ type Acquire struct {
 	// As in AcquireRequest.
 	KeepFence uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
 	// The caller does not know the ID, and so cannot cancel. The grant needs an Answered.
-	Unnumbered    bool `protobuf:"varint,11,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
+	Unnumbered bool `protobuf:"varint,11,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
+	// As in AcquireRequest.
+	RecallFor     uint64 `protobuf:"fixed64,12,opt,name=recall_for,json=recallFor,proto3" json:"recall_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1167,6 +1169,13 @@ func (x *Acquire) GetUnnumbered() bool {
 		return x.Unnumbered
 	}
 	return false
+}
+
+func (x *Acquire) GetRecallFor() uint64 {
+	if x != nil {
+		return x.RecallFor
+	}
+	return 0
 }
 
 // Answered says that the grant of an unnumbered acquire has been passed to its caller. Until then, or
@@ -5613,7 +5622,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xce\x02\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xed\x02\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -5631,7 +5640,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x01(\x04R\tkeepFence\x12\x1e\n" +
 	"\n" +
 	"unnumbered\x18\v \x01(\bR\n" +
-	"unnumbered\"6\n" +
+	"unnumbered\x12\x1d\n" +
+	"\n" +
+	"recall_for\x18\f \x01(\x06R\trecallFor\"6\n" +
 	"\bAnswered\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\"^\n" +

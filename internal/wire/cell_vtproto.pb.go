@@ -805,6 +805,12 @@ func (m *Acquire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecallFor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecallFor))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.Unnumbered {
 		i--
 		if m.Unnumbered {
@@ -5463,6 +5469,9 @@ func (m *Acquire) SizeVT() (n int) {
 	if m.Unnumbered {
 		n += 2
 	}
+	if m.RecallFor != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9088,6 +9097,16 @@ func (m *Acquire) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unnumbered = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallFor", wireType)
+			}
+			m.RecallFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecallFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21114,6 +21133,16 @@ func (m *Acquire) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unnumbered = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallFor", wireType)
+			}
+			m.RecallFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecallFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

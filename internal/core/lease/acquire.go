@@ -21,6 +21,9 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 	if acquire.KeepFence != 0 {
 		return s.keepLease(operation, acquire)
 	}
+	if acquire.RecallFor != 0 {
+		return s.recallFor(claim{s.sessions[SessionID(operation.Session)], acquire.RecallFor}, acquire.Key)
+	}
 	if refusal := cmp.Or(s.voided.refuse(h.Name, operation), s.checkAcquire(h, acquire)); refusal != nil {
 		return refusal
 	}
@@ -91,6 +94,25 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 		})
 	}
 	return &wire.Result{Attachment: r.owner.Attachment, Newest: r.owner.Newest}
+}
+
+// recallFor makes a request of an acquire that is waiting, which keeps its place and its label.
+func (s *State) recallFor(waiting claim, key string) *wire.Result {
+	r, i := s.records[key], -1
+	if r != nil {
+		i = slices.IndexFunc(r.queue, func(w waiter) bool { return w.claim == waiting })
+	}
+	if i < 0 {
+		return failure(wire.Code_NOT_FOUND, "that acquire is not waiting for %q", key)
+	}
+	result, mine := &wire.Result{Attachment: waiting.Attachment, Newest: waiting.Newest}, r.queue[i]
+	if mine.recall = true; r.held() && !mine.recalls(r) {
+		result.Code, result.Owner = wire.Code_HELD, r.ownerName()
+		return result
+	}
+	s.reindex(r, func() { r.queue[i] = mine })
+	s.heedRequests(r)
+	return result
 }
 
 // checkAcquire returns a refusal that does not depend on who holds the record, or nil.

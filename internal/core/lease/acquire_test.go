@@ -160,3 +160,29 @@ func TestAnHeirThatKeepsALeaseEndsItsBundlesFailback(t *testing.T) {
 	require.Empty(t, c.displaced)
 	require.Equal(t, 10, c.sessions[2].room(), "the bundle counts as acquired")
 }
+
+func TestAWaitingAcquireBecomesARequestInItsOwnPlace(t *testing.T) {
+	c := newCell(t)
+	c.take(1, "h/a")
+	first, second := acquire(2, "h/a"), inPool("another", acquire(3, "h/a"))
+	first.GetAcquire().Bundle = "label"
+	c.all(first, second)
+	recallFor := func(session uint64, waiting *wire.Operation) *wire.Operation {
+		operation := acquire(session, "h/a")
+		operation.GetAcquire().Queue, operation.GetAcquire().RecallFor = false, waiting.Id
+		return operation
+	}
+	c.expect(wire.Code_NOT_FOUND, recallFor(3, first))
+	c.expect(wire.Code_NOT_FOUND, recallFor(9, first))
+	c.expect(wire.Code_HELD, recallFor(3, second))
+	require.False(t, c.records["h/a"].recalled)
+
+	c.ok(recallFor(2, first))
+	c.restart()
+	require.True(t, c.records["h/a"].recalled)
+	c.letGo("h/a")
+	require.Equal(t, SessionID(2), c.records["h/a"].owner.id)
+	require.Equal(t, "label", c.records["h/a"].bundle)
+	c.expect(wire.Code_NOT_FOUND, recallFor(2, first))
+	require.Len(t, c.records["h/a"].queue, 1)
+}

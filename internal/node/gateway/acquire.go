@@ -40,6 +40,9 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(), Date: date, KeepFence: request.KeepFence,
 		Unnumbered: request.RequestId == 0,
 	}}
+	if request.RecallFor != 0 {
+		body.GetAcquire().RecallFor = request.RecallFor ^ who.mask
+	}
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
 		if err = resultError(result, err, request.Key); err == nil {
@@ -83,6 +86,8 @@ func checkAcquire(request *kestrelv1.AcquireRequest) error {
 		return invalidf("an acquire that creates a record cannot also queue for, recall or require one")
 	case request.KeepFence != 0 && (request.Create != nil || request.Queue || request.Bundle != ""):
 		return invalidf("an acquire that keeps a lease cannot also create, queue for or label the record")
+	case request.RecallFor != 0 && (request.Create != nil || request.Queue || request.Bundle != "" || request.KeepFence != 0):
+		return invalidf("an acquire that recalls for another cannot also create, queue for, label or keep the record")
 	case several && request.Bundle == "":
 		return invalidf("records that are created together need a bundle")
 	case request.Recall && (!request.Queue || request.Bundle != ""):

@@ -361,7 +361,7 @@ func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *w
 				s.cancelWithdrawn(l, result)
 				l.noteOverreach(result)
 				// Before its first renewal here, a session may be taken for one that has left.
-				heeded := result.Fresh || op.Body.Renewal > 0 && op.Body.GetAcquire().GetKeepFence() == 0
+				heeded := result.Fresh || op.Body.Renewal > 0 && op.Body.GetAcquire().GetKeepFence() == 0 && op.Body.GetAcquire().GetRecallFor() == 0
 				if heeded && op.Body.Opening == s.opening.Load() {
 					l.declared = cmp.Or(op.Body.GetAttach().GetController(), op.Body.GetAcquire().GetController())
 				}
