@@ -196,6 +196,37 @@ func TestASessionWhoseWritesDoNotReachItsNodeSaysSo(t *testing.T) {
 	}
 }
 
+// cloggedConn passes nothing on from its first large packet.
+type cloggedConn struct {
+	net.Conn
+	clogged bool
+}
+
+func (c *cloggedConn) Write(data []byte) (int, error) {
+	if c.clogged = c.clogged || len(data) > 1000; c.clogged {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestAStallOutlastsTheNodeThatWasBeingProbed(t *testing.T) {
+	// Which of the session's streams notices first is a race.
+	for range 20 {
+		playThrough(t, client.Controller{}, []string{"a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			return &cloggedConn{Conn: conn}, err
+		}, func(s *scene) {
+			putAsync(s.inherit(), strings.Repeat("x", 4<<10))
+			time.Sleep(4500 * time.Millisecond)
+			s.a.restart()
+			for range 15 {
+				time.Sleep(limits.RenewalPeriod)
+				s.a.locked(func() { s.holds(s.a.stalled, "the stall was forgotten") })
+			}
+		})
+	}
+}
+
 func TestASessionWhoseGrantDoesNotReachItSaysSo(t *testing.T) {
 	for _, holed := range []bool{false, true} {
 		var hole atomic.Bool

@@ -129,18 +129,24 @@ func (w *silenceWatch) ignoresProbe(conn *grpc.ClientConn) bool {
 
 // leavesUnanswered sends a probe behind whatever waits on a connection, and reports whether its time ran out.
 func leavesUnanswered(ctx context.Context, conn *grpc.ClientConn, patience time.Duration) bool {
+	_, timedOut := sendProbe(ctx, conn, patience)
+	return timedOut
+}
+
+// sendProbe reports whether the node answered a probe, or its time ran out. If the connection breaks, it is neither.
+func sendProbe(ctx context.Context, conn *grpc.ClientConn, patience time.Duration) (answered, timedOut bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The time starts once the probe has a stream: a connection may have none to spare.
 	probe, err := conn.NewStream(ctx, &grpc.StreamDesc{}, healthpb.Health_Check_FullMethodName)
 	if err != nil {
-		return false
+		return false, false
 	}
 	timeUp := time.AfterFunc(patience, cancel)
 	if probe.SendMsg(&healthpb.HealthCheckRequest{}) == nil {
-		_ = probe.RecvMsg(&healthpb.HealthCheckResponse{})
+		answered = !transient(probe.RecvMsg(&healthpb.HealthCheckResponse{}))
 	}
-	return !timeUp.Stop()
+	return answered, !timeUp.Stop()
 }
 
 // watchedSocket also hides the descriptor from gRPC.

@@ -92,15 +92,20 @@ func (s *Session) leavesUnechoed(ctx context.Context, n *node) bool {
 
 func (s *Session) probeStall(l *link, large bool) {
 	began, before := time.Now(), l.node.watch.progress()
-	unanswered := large && s.leavesUnechoed(l.life, l.node) || !large && leavesUnanswered(l.life, l.node.data, stallPatience)
+	var answered, timedOut bool
+	if large {
+		answered = !s.leavesUnechoed(l.life, l.node)
+	} else {
+		answered, timedOut = sendProbe(l.life, l.node.data, stallPatience)
+	}
 	flows := float64(l.node.watch.progress().MovedSince(before)) >= limits.NarrowestLink*stallPatience.Seconds()
 	s.mu.Lock()
 	defer s.unlock()
 	st := &s.stall
 	st.probing = false
 	switch {
-	case l.life.Err() != nil || st.quietSince.After(began) || large && unanswered:
-	case !unanswered:
+	case l.life.Err() != nil || st.quietSince.After(began) || !answered && !timedOut:
+	case !timedOut:
 		st.stalled, st.brokenLinks, st.quietSince = false, 0, time.Now()
 	case flows && time.Since(st.quietSince)+stallPatience+max(s.controller.TTL, unprovenFor) < limits.RequestTimeout:
 		// The probe is behind a large message on a narrow link, and there is time for another before a failover is due.
