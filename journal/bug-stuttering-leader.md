@@ -13,8 +13,8 @@
 | `deaf-stuttering-leader-evicts` | It passed our one run before the fix | We think that its owners had [too little time to prove themselves](bug-long-ttls-evicted-early.md) | | None evicted |
 
 - **Cost:** an owner for which a starved cell settles nothing for about 12 s is replaced, if another session reaches the leader meanwhile.
-- **Left:** each time that a starved cell is without a leader for 2 s or so, owners that are heard get their 7 s again. A site whose renewals a starved cell leaves unanswered too, as heavy loss might,
-  can still pass for slow. A starved leader stays if its only successors are starved. We have no case for any of these.
+- **Left:** a leader that kept pausing gave owners their 7 s again, which is [fixed since](bug-excuses-for-cut-owners.md). A site whose renewals a starved cell leaves unanswered too, as heavy loss might,
+  can still pass for slow. A starved leader stays if its only successors are starved. The first of those [has a case](bug-lossy-owner-passes-for-slow.md).
 - **Tests:** `TestAStarvedLeaderWithoutTCPIsWaitedForOnlyOnce` and `TestAStarvedLeaderHandsOverAcrossALinkThatHasFailed` in the simulator, `TestTheWaitForAStarvedLeaderEndsWithIt` in `internal/core/liveness`,
   `TestStarvationOnlyPutsOffTheVerdictOnAWay` in `internal/node/gateway`, and `TestAStarvedLeaderIsGoneRoundAtTheFirstTry` in `internal/node/route`.
 

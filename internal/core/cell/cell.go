@@ -73,6 +73,7 @@ func (c *Cell) Receive(from string, envelope *wire.Envelope) {
 	if envelope.Silence != nil {
 		c.onSilence(from, c.now, envelope.Silence)
 		c.onHearsay(from, envelope.Silence)
+		c.witness.learn(c.now, envelope.Silence)
 	} else {
 		c.Replica.Receive(from, envelope)
 	}

@@ -168,3 +168,10 @@ func (w *witness) unheard(session lease.SessionID) time.Duration {
 	defer w.Unlock()
 	return w.voter.Unheard(session)
 }
+
+func (w *witness) learn(now time.Duration, warning *wire.Silence) {
+	w.Lock()
+	defer w.Unlock()
+	w.voter.SetTime(now, w.inTouch)
+	w.voter.Learn(warning)
+}

@@ -75,9 +75,16 @@ func (v *Voter) weigh(t *timer, renewal row) {
 			t.provenSince = v.clock
 		}
 		t.unproven, t.slow, t.trusted = false, false, true
-		t.prove(v.clock)
+		if t.TTL > LongTTL && t.sequence > 0 && v.now-t.returnedAt < staleFor {
+			// Its own TTL has room for a renewal from before a fault, and the time for a proof has not.
+			t.provenAt = max(t.provenAt, v.clock)
+		} else {
+			t.prove(v.clock)
+		}
 	} else if renewal.sequence > t.sequence {
-		t.unproven, t.slow = true, renewal.slow
+		if t.unproven, t.slow = true, renewal.slow; !renewal.weak {
+			t.staleAt = v.now
+		}
 		until := v.excusedUntil(t)
 		if t.trusted = until != longAgo; until > t.provenAt || until == v.clock {
 			t.prove(until)
@@ -116,28 +123,49 @@ func (v *Voter) distrusts(t *timer) bool {
 	if !t.trusted {
 		life = min(life, unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)))
 	}
-	return v.mayBeStale(t) || unproven > 0 && unproven+t.TTL > min(life, limits.MaximumTTL-t.blips)
+	return v.mayBeStale(t) || v.unknown(t) && !t.trusted || unproven > 0 && unproven+t.TTL > min(life, limits.MaximumTTL-t.blips)
 }
 
 // untilProofIsDue is how long a session that is heard, and not believed, still has to prove itself. Its TTL ends
 // its belief, and is a limit on silence. To end the session can wait for as long as the bound on a failover allows.
 func (v *Voter) untilProofIsDue(t *timer) time.Duration {
-	if v.now-t.distrustedAt >= forgetAfter+v.lateness.allowance() {
-		return longAgo
-	}
-	// Nobody can prove anything while the cell serves nobody, and no heir could take over.
-	left := v.unservedAt + settleFor - v.now
-	if v.CellStarved() {
-		left = v.unservedAt + mostUnproven - v.now
-	}
 	unproven := v.clock - t.owesProofSince + t.blips
-	if t.TTL > LongTTL {
+	// A silence needs no time to be noticed, which leaves some for the way to recover after it.
+	overtime := max(limits.MaximumTTL, t.TTL+mostOvertime) - unproven
+	left := longAgo
+	if t.staleAt > t.heardAt {
+		// A proof that was too soon after a silence to be believed still ended that silence, and another may follow it.
+		if overtime = limits.MaximumTTL + mostOvertime - unproven; t.staleAt >= t.distrustedAt {
+			left = min(t.staleAt+t.TTL-t.hold()-v.now, overtime)
+		}
+	}
+	if v.now-t.distrustedAt >= forgetAfter+v.lateness.allowance() {
+		return left
+	}
+	if t.TTL > LongTTL && !t.failedAtGrant() {
 		// Its site calls it unproven at the first doubt, in time for the longest TTL.
 		left = max(left, limits.MaximumTTL-t.hold()-unproven-t.untried())
 	}
-	// A silence needs no time to be noticed, which leaves some for the way to recover after it.
-	return max(left, min(t.returnedAt+settleFor-v.now, max(limits.MaximumTTL, t.TTL+mostOvertime)-unproven))
+	return max(left, v.untilSettled(t, unproven), min(t.returnedAt+settleFor-v.now, overtime))
 }
+
+// untilSettled is how long a want of a leader still excuses a session. Nobody can prove anything while the cell serves
+// nobody, and no heir could take over. But brief spells, through which another session stays proven, do not add up.
+func (v *Voter) untilSettled(t *timer, unproven time.Duration) time.Duration {
+	wait := settleFor
+	if v.CellStarved() {
+		wait = mostUnproven
+	}
+	left := v.unservedAt + wait - v.now
+	if v.provenSince <= t.owesProofSince {
+		left = min(left, max(v.outageAt+wait-v.now, mostUnproven-t.hold()-unproven))
+	}
+	return left
+}
+
+// failedAtGrant reports whether the session's proofs ended as soon as it could have found that a grant did not reach it.
+// A failover is then under way, and has spent the time that a long TTL has to spare.
+func (t *timer) failedAtGrant() bool { return t.owesProofSince < t.grantedAt+grantTriedAfter }
 
 // untried is for how long after a home's arrival the session was proven, if that may only be because none of its writes had yet tried the new way.
 func (t *timer) untried() time.Duration {
@@ -157,7 +185,7 @@ func (v *Voter) mayBeStale(t *timer) bool {
 		// A first renewal may take its time to find the way, so only what the voter's clock has missed counts.
 		delay -= v.clock - (t.deadline - t.TTL)
 	}
-	if t.TTL <= LongTTL || delay+limits.MaximumTTL < latestDeadline {
+	if t.TTL <= LongTTL || delay+limits.MaximumTTL < latestDeadline || delay+directAfter+t.TTL < limits.MaximumTTL+mostOvertime {
 		return false
 	}
 	if t.returnedAt <= takenAt {

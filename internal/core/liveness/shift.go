@@ -12,6 +12,7 @@ func (v *Voter) Outwait(votersIndex uint64) {
 			// A newcomer's clock has stood still, and owes nothing for that.
 			t.deadline = min(t.deadline, v.clock+t.believesUntil-v.now)
 		}
+		t.ungraced = t.ungraced.later(v.after(t.Lapse.Since + t.TTL - v.now))
 		last := ends{t.deadline, t.believesUntil}.later(v.after(t.Lapse.Since + t.TTL - v.now))
 		t.deadline, t.believesUntil, t.adoption = last.clock, last.actual, nil
 	}

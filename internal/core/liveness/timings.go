@@ -90,6 +90,10 @@ const (
 	// heard has settleFor from the end of either. An outage takes the longest TTL no more than mostOvertime further.
 	settleFor    = 3 * time.Second
 	mostOvertime = 2 * time.Second
+	// A want of a leader is an outage once it has lasted for outageAfter, with no break as long as servedAfter.
+	outageAfter, servedAfter = 3 * time.Second, 700 * time.Millisecond
+	// An heir that a grant does not reach has said so within this time.
+	grantTriedAfter = 4500 * time.Millisecond
 	// A session gets this much longer to be heard for the first time, and after its first leases arrive
 	// from another cell, because its renewals must first find the way here, through new connections.
 	grace = 3 * time.Second

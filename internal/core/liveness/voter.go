@@ -27,6 +27,8 @@ type Voter struct {
 	noticeLag time.Duration
 	// unservedAt is when the cell last had no leader that could commit or, if starved, no session that reached one.
 	unservedAt time.Duration
+	// The last spell without such a leader was from leaderlessSince to leaderlessAt. The last that was an outage ended at outageAt.
+	leaderlessSince, leaderlessAt, outageAt time.Duration
 	// known is the applied index at which the voter started; sessions from before it get grace.
 	known         uint64
 	lateness      lateness
@@ -56,6 +58,10 @@ type timer struct {
 	owesProofSince time.Duration
 	// homeCameAt is when a home last arrived with the session.
 	homeCameAt time.Duration
+	// grantedAt is when it was last sent a grant while it was proven.
+	grantedAt time.Duration
+	// ungraced is the deadline that it was last allowed, without any grace.
+	ungraced ends
 	// believesUntil is the deadline in real time, and blips what the clock has missed in them since provenAt.
 	believesUntil, blips time.Duration
 	// adoption is set until anything but homes' arrivals has a say in them.
@@ -71,6 +77,8 @@ type timer struct {
 	lateAt time.Duration
 	// returnedAt is the real time at which it was first heard after a long silence.
 	returnedAt time.Duration
+	// staleAt is the real time of its last renewal that was proven, and not believed since it may have been delayed.
+	staleAt time.Duration
 	// shakyAt is the real time of its last renewal that was unproven, or followed a long gap.
 	shakyAt time.Duration
 	// usual is the time between its renewals, or zero.
@@ -89,7 +97,7 @@ type timer struct {
 func NewVoter(known uint64, noticeLag, now time.Duration) *Voter {
 	return &Voter{
 		timers: map[lease.SessionID]*timer{}, rolls: map[uint64]*heldRoll{}, regions: map[string]*region{},
-		known: known, noticeLag: noticeLag, now: now, unservedAt: longAgo,
+		known: known, noticeLag: noticeLag, now: now, unservedAt: longAgo, leaderlessAt: longAgo, outageAt: longAgo,
 	}
 }
 
@@ -139,7 +147,14 @@ func (v *Voter) CellStarved() bool { return v.Starved() || v.leaderStarved }
 func (v *Voter) SetLeaderStarved(starved bool) { v.leaderStarved = starved }
 
 // Leaderless tells the voter that its cell has no leader that can commit.
-func (v *Voter) Leaderless() { v.unservedAt = v.now }
+func (v *Voter) Leaderless() {
+	if v.now-v.leaderlessAt >= servedAfter {
+		v.leaderlessSince = v.now
+	}
+	if v.unservedAt, v.leaderlessAt = v.now, v.now; v.now-v.leaderlessSince >= outageAfter {
+		v.outageAt = v.now
+	}
+}
 
 // Strand says whether the voter is cut off from a leader that works. What it cannot vouch for then stays so,
 // and it does not echo that: the session would count as proven, although its controller is never confirmed.
@@ -149,7 +164,7 @@ func (v *Voter) Strand(stranded bool) { v.stranded = stranded }
 func (v *Voter) allow(t *timer, more time.Duration) {
 	more, t.adoption = max(min(more, limits.MaximumTTL-t.TTL), 0), nil
 	t.deadline, t.believesUntil = max(t.deadline, v.clock+t.TTL+more), max(t.believesUntil, v.now+t.TTL+more)
-	if more > 0 {
+	if t.ungraced = t.ungraced.later(v.after(t.TTL)); more > 0 {
 		t.prove(v.clock)
 		t.provenAt = max(t.provenAt, v.clock+more)
 	}
@@ -178,8 +193,11 @@ func (v *Voter) update(session lease.Session) *timer {
 	owed := longAgo
 	if t != nil && t.Attachment == session.Attachment {
 		owed = t.believesUntil
+		if session.Held > t.Held && session.Newest > t.Newest && !t.unproven {
+			t.grantedAt = v.clock
+		}
 	} else {
-		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, owesProofSince: v.clock, homeCameAt: longAgo, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, returnedAt: longAgo, shakyAt: v.now}
+		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, owesProofSince: v.clock, homeCameAt: longAgo, grantedAt: longAgo, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, returnedAt: longAgo, staleAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo

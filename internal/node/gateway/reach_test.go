@@ -24,8 +24,11 @@ func TestAWayIsJudgedByWhatWaitsNow(t *testing.T) {
 		"all saved, by whichever leader": {route.Way{}, liveness.WayWell},
 		"nothing saved":                  {route.Way{Fruitless: 4 * time.Second}, liveness.WayCut},
 	} {
-		verdict, _ := new(reach).judge(test.way, route.Way{ServedAt: now}, now, true)
+		r := new(reach)
+		verdict, _ := r.judge(test.way, route.Way{ServedAt: now}, now, true)
 		require.Equal(t, test.want, verdict, name)
+		verdict, _ = r.judge(route.Way{}, route.Way{ServedAt: now}, now.Add(worriedPeriod), true)
+		require.Equal(t, liveness.WayWell, verdict, "%s, and then a new leader saves all", name)
 	}
 }
 
