@@ -19,7 +19,8 @@
     A warning is now repeated for as long as it stands.
 - **Not done:** lowering the longest TTL, or excusing long TTLs for others' lateness, which we had suspected. No case has other late sessions.
 - **Left:** under such blips a site can switch between a proxy and the direct way, and save nothing for seconds. Before the last two fixes we once saw 14 s, which evicted an owner with the default TTL.
-  Neither fix bears on that. The ten runs since evicted nobody.
+  Neither fix bears on that. The next ten runs evicted nobody. Then, in one of six runs with [later fixes](bug-excuses-for-cut-owners.md), one site saved nothing for 12 s and lost all five owners.
+  Four runs without those fixes evicted nobody, but one saved nothing for 10.3 s. We have not traced these stalls. This is open, and `blips-evict-long-ttls` may fail.
 - **Cost:** an owner with a TTL of 5 to 10 s that is heard and gets no write through is replaced after about 12 s, not after its TTL and 2 s.
   After 3 s of silence, every long TTL waits 1.2 s to be confirmed again, which can be a moment of doubt.
 - **Tests:** `TestASessionThatReturnsWithinItsTTLHasTimeToProveItself`, `TestEveryLongTTLHasAsLongToProveItselfAsTheLongest`, `TestNoReturnTakesACutOwnerPastTheBound` and
