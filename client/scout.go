@@ -108,14 +108,23 @@ func (s *Session) escapeBlockedNode(ctx context.Context, l *link, better chan<- 
 	}
 }
 
-// blockedCell takes those that the node has named in turn, since some may be dead. It is zero if there is none.
+// blockedCell takes those that the node has named in turn, since some may be dead, and first those with
+// something to lose. It is zero if there is none.
 func (s *Session) blockedCell(round int) uint64 {
 	s.mu.Lock()
 	defer s.unlock()
 	if len(s.blockedCells) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(s.blockedCells))[round%len(s.blockedCells)]
+	var used, idle []uint64
+	for _, cell := range slices.Sorted(slices.Values(s.blockedCells)) {
+		if a := s.attachments[cell]; a != nil && !a.idle() {
+			used = append(used, cell)
+		} else {
+			idle = append(idle, cell)
+		}
+	}
+	return append(used, idle...)[round%len(s.blockedCells)]
 }
 
 // outdoes reports whether a node reads from a cell, and the session's own does not. It must be no worse for the session's records.

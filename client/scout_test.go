@@ -386,3 +386,14 @@ func TestAnAttachmentFromALateAnswerIsCarriedToTheNextNode(t *testing.T) {
 		s.holds(s.moved() && len(s.b.opened.Cursors) == 2, "b was opened with %v", s.b.opened)
 	})
 }
+
+func TestADeadCellDoesNotDelayTheEscapeOfALeaseInAnother(t *testing.T) {
+	play(t, client.Controller{Pool: "p", Capacity: 1}, []string{"a:1", "b:1"}, func(s *scene) {
+		s.a.push(at(2, 10, 1), bundled(key, 7, 0, false))
+		time.Sleep(limits.RenewalPeriod)
+		s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1, 2} })
+		s.b.locked(func() { s.b.readable, s.b.cutCell = true, 1 })
+		time.Sleep(limits.RenewalPeriod + 100*time.Millisecond)
+		s.holds(s.moved(), "the session has not moved")
+	})
+}

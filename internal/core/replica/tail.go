@@ -23,7 +23,8 @@ func (r *Replica) shareTail() {
 		return
 	}
 	survivor := func(p *peer) bool {
-		return p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+TickPeriod && p.heartbeat.Term == term &&
+		// A leader that has restarted is a follower in its own term, and must get nothing in its own name.
+		return p.heartbeat.Replica != r.leader && p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+TickPeriod && p.heartbeat.Term == term &&
 			r.membership.votes(p.heartbeat.Replica) && r.sound(p.heartbeat.Replica, p.site)
 	}
 	if slices.ContainsFunc(r.peers, func(p *peer) bool { return survivor(p) && r.precedes(p) }) {
