@@ -40,8 +40,8 @@ func (s *Session) Create(ctx context.Context, key string, value []byte, options 
 }
 
 // Request takes an existing record over, with its whole bundle. An owner in the session's pool has
-// it recalled, and finishes its work first; with any other the error is [ErrHeld]. Like
-// [Session.Acquire] it waits for as long as ctx lasts.
+// it recalled, and finishes its work first; with any other the error is [ErrHeld]. It queues before
+// the waiters of other pools, and like [Session.Acquire] it waits for as long as ctx lasts.
 //
 // A lease that the session has inherited is returned at once, and no longer fails back once the cell has heard.
 func (s *Session) Request(ctx context.Context, key string) (*Lease, error) {

@@ -1402,6 +1402,7 @@ type AcquireRequest struct {
 	IfExists bool `protobuf:"varint,6,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
 	// With `queue`: recall the record from its owner, and fail with HELD unless that is in the
 	// session's pool. The rest of its bundle is granted too, under the same request ID.
+	// It queues before the waiters of other pools.
 	Recall bool `protobuf:"varint,7,opt,name=recall,proto3" json:"recall,omitempty"`
 	// Create the record with a value, at version 1, or fail with EXISTS. It excludes `queue`,
 	// `if_exists` and `recall`.
@@ -1411,8 +1412,8 @@ type AcquireRequest struct {
 	// Grant nothing, but make the lease that the session has under this fence, and its bundle, count as
 	// acquired, so that no failback takes them. It fails with FENCED if that has ended or is recalled.
 	KeepFence uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
-	// Take no place in the queue, but have the session's acquire with this request ID go on in its own
-	// place as if it had set `recall`. It fails with NOT_FOUND if that is not waiting, or with HELD.
+	// Take no place in the queue, but have the session's acquire with this request ID go on, losing no
+	// place, as if it had set `recall`. It fails with NOT_FOUND if that is not waiting, or with HELD.
 	RecallFor     uint64 `protobuf:"fixed64,11,opt,name=recall_for,json=recallFor,proto3" json:"recall_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -96,7 +97,7 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 	return &wire.Result{Attachment: r.owner.Attachment, Newest: r.owner.Newest}
 }
 
-// recallFor makes a request of an acquire that is waiting, which keeps its place and its label.
+// recallFor makes a request of an acquire that is waiting, which keeps its label and loses no place.
 func (s *State) recallFor(waiting claim, key string) *wire.Result {
 	r, i := s.records[key], -1
 	if r != nil {
@@ -110,7 +111,8 @@ func (s *State) recallFor(waiting claim, key string) *wire.Result {
 		result.Code, result.Owner = wire.Code_HELD, r.ownerName()
 		return result
 	}
-	s.reindex(r, func() { r.queue[i] = mine })
+	turn := s.turn(r, mine, i)
+	s.reindex(r, func() { r.queue = slices.Insert(slices.Delete(r.queue, i, i+1), turn, mine) })
 	s.heedRequests(r)
 	return result
 }
@@ -187,10 +189,23 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 	case len(r.queue) >= limits.QueueLength:
 		result.Code, result.Detail = wire.Code_FULL, "the record's queue is at its limit"
 	default:
-		s.reindex(r, func() { r.queue = append(r.queue, mine) })
+		turn := s.turn(r, mine, len(r.queue))
+		s.reindex(r, func() { r.queue = slices.Insert(r.queue, turn, mine) })
 		result.Code, result.Owner = wire.Code_QUEUED, r.ownerName()
 		s.heedRequests(r)
 	}
+}
+
+// turn is the place of a waiter that has so many before it. A request passes those of other pools: it would recall
+// the record for them, and could not recall it from them.
+func (s *State) turn(r *record, mine waiter, before int) int {
+	if s.format < replica.FormatRequestsFirst || !r.held() || !mine.recalls(r) {
+		return before
+	}
+	if i := slices.IndexFunc(r.queue[:before], func(w waiter) bool { return w.Controller.Pool != mine.Controller.Pool }); i >= 0 {
+		return i
+	}
+	return before
 }
 
 // recalls reports whether the waiter may have a held record recalled.

@@ -183,3 +183,42 @@ func TestAContestedBundleMovesWholeWithItsHome(t *testing.T) {
 	next.chainIsAt("e@site")
 	require.Equal(t, []string{"c@site"}, next.read("h/2").Queue)
 }
+
+func TestARequestGoesBeforeTheWaitersOfOtherPools(t *testing.T) {
+	for name, test := range map[string]struct {
+		format replica.Format
+		waited bool
+		queue  []string
+	}{
+		"a new request":             {replica.CurrentFormat, false, []string{"c@site", "f@site", "g@site", "d@site", "e@site"}},
+		"an acquire that was there": {replica.CurrentFormat, true, []string{"c@site", "f@site", "g@site", "d@site", "e@site"}},
+		"an old log":                {replica.FormatSuccessorsPool, false, []string{"c@site", "d@site", "e@site", "f@site", "g@site"}},
+		"an acquire in an old log":  {replica.FormatSuccessorsPool, true, []string{"c@site", "d@site", "e@site", "f@site", "g@site"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCell(t)
+			c.SetFormat(test.format)
+			c.take(1, "h/a")
+			c.all(acquire(2, "h/a"), inPool("another", acquire(3, "h/a")), acquire(4, "h/a"))
+			first := request(5, "h/a")
+			if test.waited {
+				waiting := acquire(5, "h/a")
+				c.do(waiting)
+				first.GetAcquire().Queue, first.GetAcquire().Recall, first.GetAcquire().RecallFor = false, false, waiting.Id
+			}
+			c.all(first, request(6, "h/a"))
+			c.restart()
+			require.Equal(t, test.queue, c.read("h/a").Queue)
+			if test.format != replica.CurrentFormat {
+				return
+			}
+			for _, next := range test.queue[:3] {
+				require.True(t, c.records["h/a"].recalled)
+				c.letGo("h/a")
+				require.Equal(t, next, c.read("h/a").Owner)
+			}
+			require.False(t, c.records["h/a"].recalled)
+			require.Equal(t, test.queue[3:], c.read("h/a").Queue)
+		})
+	}
+}

@@ -20,13 +20,15 @@ const (
 	Format040
 	// FormatMovedHeirs lets an heir that is queued for part of a bundle stay one when the home moves.
 	FormatMovedHeirs
-	// Format050 has the changes of release 0.5.0, but for the next.
+	// Format050 has the changes of release 0.5.0, but for those that follow.
 	Format050
 	// FormatSuccessorsPool puts an inherited record in the pool of the successor that it is drained to.
 	FormatSuccessorsPool
+	// FormatRequestsFirst puts a request before the waiters of other pools.
+	FormatRequestsFirst
 
 	// CurrentFormat is the one that this release writes, and the newest that it reads.
-	CurrentFormat = FormatSuccessorsPool
+	CurrentFormat = FormatRequestsFirst
 )
 
 // ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has
