@@ -132,6 +132,9 @@ func (a *attachment) idle() bool {
 	return len(a.leases)+len(a.queued)+len(a.arrivals.leases)+len(a.arrivals.queued)+len(a.lot) == 0
 }
 
+// silent reports whether the cell has stopped confirming renewals, as one without a majority does.
+func (a *attachment) silent() bool { return a.confirmed+moveAfter < a.session.renewals.last }
+
 func (a *attachment) settleArrivals() {
 	for l := range a.arrivals.leases {
 		l.join(a.lifeline)

@@ -29,8 +29,8 @@ type link struct {
 	later *time.Timer
 	// moveTo carries the addresses that a stopping node names.
 	moveTo chan []string
-	// blocked is nudged when the node says that it can get no write through.
-	blocked chan struct{}
+	// blocked is nudged when the node says that it can get no write through, for the silent cells and for the rest.
+	blocked map[bool]chan struct{}
 	// drafts belongs to the sender, and holds the writes of its next message.
 	drafts []draft
 
@@ -40,7 +40,8 @@ type link struct {
 // connect opens the session on a node, with all that it knows of its cells. The context bounds only
 // this call.
 func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
-	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1), blocked: make(chan struct{}, 1)}
+	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1)}
+	l.blocked = map[bool]chan struct{}{true: make(chan struct{}, 1), false: make(chan struct{}, 1)}
 	l.later = time.AfterFunc(0, l.signal)
 	s.mu.Lock()
 	l.confirmed, l.answeredAt, l.opened = s.renewals.last, time.Now(), s.attached.Load()
@@ -145,9 +146,11 @@ func (s *Session) serve(l *link) (moveTo []string) {
 
 	ctx, cancel := context.WithCancel(l.life)
 	defer cancel()
-	// Each of the two finds one node at most.
-	better := make(chan *node, 2)
-	go s.escapeBlockedNode(ctx, l, better)
+	// Each of the three finds one node at most.
+	better := make(chan *node, 3)
+	for silent := range l.blocked {
+		go s.escapeBlockedNode(ctx, l, silent, better)
+	}
 	if l.node.addr != s.client.listed[0] {
 		go s.awaitFirstNode(ctx, l, better)
 	}

@@ -241,7 +241,9 @@ func (s *Session) readConfirmations(l *link) {
 		l.unanswered, l.answeredAt, l.standingBy = 0, time.Now(), response.StandingBy
 		s.blockedCells = response.BlockedCells
 		if s.blocked, s.onlySlow = response.Blocked, response.OnlySlow; s.blocked && !s.onlySlow {
-			nudge(l.blocked)
+			for _, scout := range l.blocked {
+				nudge(scout)
+			}
 		}
 		if len(response.Neighbours) > 0 && l.node.addr == s.client.listed[0] {
 			s.neighbours = response.Neighbours

@@ -82,3 +82,31 @@ func TestAnOpenThatWasNotAnsweredDoesNotKeepTheSessionFromThatNode(t *testing.T)
 		})
 	})
 }
+
+func TestASessionOpensAtTheFirstNodeAsSoonAsThatServes(t *testing.T) {
+	for _, serves := range []bool{true, false} {
+		playAlone(t, func(s *scene) {
+			s.b.locked(func() { s.b.readable = true })
+			s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+			time.Sleep(time.Second)
+			s.holds(s.moved(), "the session has not moved")
+			s.a.locked(func() { s.a.readable = serves })
+			s.holds(s.opensAtFirst() == serves, "the first node serves: %v, and the next session is at the wrong one", serves)
+		})
+	}
+}
+
+func TestAFirstNodeThatIsSlowToOpenASessionLeavesTheNeighbourItsTime(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+		time.Sleep(time.Second)
+		s.a.locked(func() { s.a.readable, s.a.openTakes = true, 2*time.Second })
+		ctx, cancel := context.WithTimeout(s.Context(), 400*time.Millisecond)
+		defer cancel()
+		next, err := s.client.Open(ctx, client.Controller{Name: "next"})
+		s.is(err, nil)
+		s.holds(next.Site() == "other", "the site is %q", next.Site())
+		s.a.locked(func() { s.a.openTakes = 0 })
+		time.Sleep(2 * time.Second)
+	})
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"time"
@@ -51,7 +52,7 @@ func (s *Session) awaitFirstNode(ctx context.Context, l *link, better chan<- *no
 }
 
 // returnToFirstNode does for the client what awaitFirstNode does for a session, since the one that took it
-// away may close. The current node names each new session's site.
+// away may close. The node that opens a session names its site.
 func (c *Client) returnToFirstNode(first *node) {
 	for proofs := 0; sleep.For(c.life, returnPeriod); {
 		c.mu.Lock()
@@ -70,6 +71,27 @@ func (c *Client) returnToFirstNode(first *node) {
 	}
 }
 
+// openAtFirstNode is for a new session whose client is away. A session keeps the site of the node that opens it, so it
+// does not wait for the client's return to try the first. It returns nil unless that serves, and leaves most of the time to others.
+func (s *Session) openAtFirstNode(ctx context.Context) *link {
+	c := s.client
+	c.mu.Lock()
+	first, current, key := c.nodes[c.listed[0]], c.current, c.scoutKey
+	c.mu.Unlock()
+	if current == first || !connected(first.data) {
+		return nil
+	}
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, min(escapePatience, time.Until(deadline)/4))
+	defer cancel()
+	if !servesAsWell(ctx, first, current, trial{key: key}) || ctx.Err() != nil {
+		return nil
+	}
+	s.token = rand.Text()
+	l, _ := s.connect(ctx, first)
+	return l
+}
+
 // servesAsWell reports whether a node answers, and fails no read that another serves. The key's cell may be gone.
 func servesAsWell(ctx context.Context, n, other *node, read trial) bool {
 	if !ready(ctx, n.data) || leavesUnanswered(ctx, n.data, connectPatience) {
@@ -80,51 +102,54 @@ func servesAsWell(ctx context.Context, n, other *node, read trial) bool {
 
 // escapeBlockedNode finds a node that serves a read which the link's own, being blocked, does not. If
 // the fault is the cell's or the region's, or all are slow, there is none, and the session stays.
-func (s *Session) escapeBlockedNode(ctx context.Context, l *link, better chan<- *node) {
-	for turn, pause := 0, escapePatience; ; turn++ {
+//
+// One of these tries the cells that are silent and one the rest, so that no dead cell keeps a living one waiting.
+func (s *Session) escapeBlockedNode(ctx context.Context, l *link, silent bool, better chan<- *node) {
+	for turn, pause := 0, escapePatience; ; {
 		select {
-		case <-l.blocked:
+		case <-l.blocked[silent]:
 		case <-ctx.Done():
 			return
 		}
-		began, others := time.Now(), s.otherNodes(l.node)
-		if len(others) > 0 {
-			cell := s.blockedCell(turn / len(others))
-			if n, err := s.client.node(others[turn%len(others)]); err == nil && s.outdoes(ctx, n, l.node, cell) {
-				better <- n
-				return
-			}
+		began, others, cells := time.Now(), s.otherNodes(l.node), s.cellsToTry(silent)
+		if len(others) == 0 || len(cells) == 0 {
+			continue
+		}
+		cell := cells[turn/len(others)%len(cells)]
+		if n, err := s.client.node(others[turn%len(others)]); err == nil && s.outdoes(ctx, n, l.node, cell) {
+			better <- n
+			return
 		}
 		wait := escapePatience
-		if (turn+1)%max(len(others), 1) == 0 {
+		if turn++; turn%len(others) == 0 {
 			wait, pause = pause, min(2*pause, mostEscapePause)
 		}
 		sleep.For(ctx, wait-time.Since(began))
-		s.mu.Lock()
-		if !s.blocked {
+		if len(s.cellsToTry(silent)) == 0 {
 			pause = escapePatience
 		}
-		s.unlock()
 	}
 }
 
-// blockedCell takes those that the node has named in turn, since some may be dead, and first those with
-// something to lose. It is zero if there is none.
-func (s *Session) blockedCell(round int) uint64 {
+// cellsToTry lists the blocked cells that are silent, or those that are not, and first those with something to lose.
+// Zero stands for those of a node that names none.
+func (s *Session) cellsToTry(silent bool) []uint64 {
 	s.mu.Lock()
 	defer s.unlock()
-	if len(s.blockedCells) == 0 {
-		return 0
+	if s.blocked && len(s.blockedCells) == 0 && !silent {
+		return []uint64{0}
 	}
 	var used, idle []uint64
 	for _, cell := range slices.Sorted(slices.Values(s.blockedCells)) {
-		if a := s.attachments[cell]; a != nil && !a.idle() {
+		switch a := s.attachments[cell]; {
+		case silent != (a != nil && a.silent()):
+		case a != nil && !a.idle():
 			used = append(used, cell)
-		} else {
+		default:
 			idle = append(idle, cell)
 		}
 	}
-	return append(used, idle...)[round%len(s.blockedCells)]
+	return append(used, idle...)
 }
 
 // outdoes reports whether a node reads from a cell, and the session's own does not. It must be no worse for the session's records.
@@ -161,11 +186,22 @@ func (s *Session) outdoes(ctx context.Context, n, own *node, cell uint64) bool {
 	return s.blocked
 }
 
-// anyKey is that of a record which the session holds or awaits, or else one that it may read. A node denies any other
-// without asking a cell.
+// anyKey is that of a record which the session holds or awaits, if possible in a cell that is not silent, or else one
+// that it may read. A node denies any other without asking a cell.
 func (s *Session) anyKey() string {
 	s.mu.Lock()
 	defer s.unlock()
+	for _, a := range s.attachments {
+		if a.silent() {
+			continue
+		}
+		for l := range a.leases {
+			return l.key
+		}
+		for c := range a.queued {
+			return c.key
+		}
+	}
 	for key := range s.leases {
 		return key
 	}

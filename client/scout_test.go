@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -396,4 +397,26 @@ func TestADeadCellDoesNotDelayTheEscapeOfALeaseInAnother(t *testing.T) {
 		time.Sleep(limits.RenewalPeriod + 100*time.Millisecond)
 		s.holds(s.moved(), "the session has not moved")
 	})
+}
+
+// Cell 1 has most of the records, and confirms nothing. The session has tried it in vain for some time when cell 2 is blocked too.
+func TestRecordsInADeadCellDoNotDelayTheEscapeOfALeaseInAnother(t *testing.T) {
+	for _, deadFor := range []time.Duration{0, 100 * time.Millisecond, 2 * time.Second, 20 * time.Second} {
+		playWithNeighbour(t, func(s *scene) {
+			for i := range uint64(20) {
+				s.a.push(at(1, 10, i+1), bundled(fmt.Sprint("dead/", i), 7, 0, false))
+			}
+			s.a.push(at(2, 20, 1), bundled("lives/key", 7, 0, false))
+			for _, n := range []*scriptedNode{s.a, s.b} {
+				n.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+				n.locked(func() { n.readable, n.hangs, n.cutCell, n.homes = true, true, 1, map[string]uint64{"lives": 2} })
+			}
+			time.Sleep(4 * time.Second)
+			s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
+			time.Sleep(deadFor)
+			s.a.locked(func() { s.a.readable, s.a.blockedCells = false, []uint64{1, 2} })
+			time.Sleep(1200 * time.Millisecond)
+			s.holds(s.moved(), "the cell was blocked %v earlier, and the session has not moved", deadFor)
+		})
+	}
 }

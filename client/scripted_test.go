@@ -19,6 +19,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // scriptedNode is a node whose every answer the test chooses. It runs on the fake clock.
@@ -48,9 +49,12 @@ type scriptedNode struct {
 	stalled bool
 	// readable says that the node reaches its cells.
 	readable bool
-	// It does not reach cutCell even so. Every key is in cell 1.
+	// It does not reach cutCell even so. Every key is in cell 1, unless homes names another.
 	cutCell uint64
-	site    string
+	homes   map[string]uint64
+	// hangs makes a read that fails use up its time first.
+	hangs bool
+	site  string
 	// deleted says that a read finds no record, and sites has each session's, as the first opening named it.
 	deleted bool
 	sites   map[string]string
@@ -164,17 +168,21 @@ func (n *scriptedNode) CloseSession(ctx context.Context, _ *kestrelv1.CloseSessi
 }
 
 // Get denies the home "site", as if the certificate did not cover it.
-func (n *scriptedNode) Get(_ context.Context, r *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
+func (n *scriptedNode) Get(ctx context.Context, r *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
 	if strings.HasPrefix(r.Key, "site/") {
 		return nil, status.Error(codes.PermissionDenied, r.Key)
 	}
+	hangs := false
 	n.locked(func() {
-		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, 1) {
-			err = errors.New("no majority")
+		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, n.homes[limits.HomeOf(r.Key)], 1) {
+			err, hangs = errors.New("no majority"), n.hangs
 		} else if n.deleted {
 			err = status.Error(codes.NotFound, r.Key)
 		}
 	})
+	if hangs {
+		<-ctx.Done()
+	}
 	return &kestrelv1.GetResponse{}, err
 }
 

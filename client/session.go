@@ -109,6 +109,10 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 	s.life, s.stop = context.WithCancel(c.life)
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	if first := s.openAtFirstNode(ctx); first != nil {
+		go s.run(first)
+		return s, nil
+	}
 	for tried := (*node)(nil); ; {
 		var first *link
 		n, err := c.reach(ctx)

@@ -8,7 +8,11 @@
 - **Fix:** the client returns by itself, once its first node has answered for 3 s and failed no read that the other served.
   Reports always try the listed nodes first. A failed `Open` moves the client only if the node is at fault. A session whose link breaks tries the node that it was at first, wherever its client is.
 - **Cost:** a probe and up to two reads a second while a client is away.
-- **Left:** a session that is opened while the client is away, those 3 s included, has the other node's site, as `Session.Site` says.
+- **A gap in it,** shown by the developers (`cases/clients/session-opens-away-from-serving-node`): a session that opened in those 3 s had the neighbour's site, though the first node served.
+  `Open` now tries that node first if it is connected. That costs a probe and a read, and at most 0.8 s or a quarter of the call's time.
+  `TestASessionOpensAtTheFirstNodeAsSoonAsThatServes` failed before, and `TestAFirstNodeThatIsSlowToOpenASessionLeavesTheNeighbourItsTime` holds the limit.
+- **Left:** a session that opens while the first node does not serve has the other node's site, as `Session.Site` says (`clients/session-opened-away-misses-failback`, expected to fail).
+  The site in a name both tells controllers apart and says where to find one, and here the two differ. To wait for the first node would fail `Open` for as long as that is down.
 - **Tried and undone:** giving such a session the site of the first node, so that failback, successors and a site's drain would know it. A model-run test showed that this was worse.
   A standby took the name of a retired site and never inherited (`history/new-session-takes-retired-site`), and a handoff looked for its session near a dead node
   (`history/handoff-misses-session-opened-elsewhere`). `TestASessionHasTheSiteOfTheNodeThatOpenedIt` holds the rule.
