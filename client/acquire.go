@@ -181,6 +181,8 @@ func (w *waiter) triesAgain(err error) bool {
 
 // failure is what the caller is told. It is a refusal only if nothing is left of any of its requests.
 func (w *waiter) failure(key string, err error) error {
+	// Nothing is left of the recall of a record that is gone.
+	w.uncertain = w.uncertain || w.recalled && !errors.Is(err, ErrNotFound)
 	if w.last != nil && !w.uncertain {
 		w.uncertain = !w.last.awaitUndone()
 	}
@@ -211,6 +213,8 @@ type waiter struct {
 	// the latest that had a place in the queue, which has no effect if the cancel comes in time.
 	uncertain bool
 	last      *claim
+	// recalled says that the cell may have recalled the record for another caller's claim, and written that it then had a value.
+	recalled, written bool
 }
 
 func (w *waiter) cause() error {
@@ -243,7 +247,10 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 			defer s.unlock()
 			return nil, w.send(key), nil
 		case l != nil && l.claim == nil && l.ended == nil && w.create == nil && !l.recalled:
-			s.unlock()
+			defer s.unlock()
+			if w.written && l.version == 0 {
+				return nil, nil, failf(ErrNotFound, "%q was deleted, and an acquire has made it anew", key)
+			}
 			return l, nil, nil
 		case earlier.queued() && w.create != nil:
 			s.unlock()
@@ -289,6 +296,14 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 // Nothing takes that back while the claim waits.
 func (w *waiter) recallFor(earlier *claim) error {
 	s, outcome := w.session, make(chan error, 1)
+	// That claim may outlast a delete, which then shows only in the version.
+	record, err := s.client.Get(w.ctx, earlier.key)
+	if w.ctx.Err() != nil {
+		return errStoppedWaiting
+	} else if err != nil {
+		return err
+	}
+	w.written = w.written || record.Version > 0
 	go func() {
 		_, err := s.do(earlier.key, func(id uint64, _ bool) *kestrelv1.Operation {
 			request := &kestrelv1.AcquireRequest{Key: earlier.key, RequestId: id, IfExists: true, RecallFor: earlier.id}
@@ -298,10 +313,10 @@ func (w *waiter) recallFor(earlier *claim) error {
 	}()
 	select {
 	case <-w.ctx.Done():
-		w.uncertain = true
+		w.recalled = true
 		return errStoppedWaiting
 	case err := <-outcome:
-		w.uncertain = w.uncertain || err == nil || errors.Is(err, ErrUnknown)
+		w.recalled = w.recalled || err == nil || errors.Is(err, ErrUnknown)
 		if errors.Is(err, ErrNotFound) {
 			// The claim is over, and the session will hear how.
 			return nil

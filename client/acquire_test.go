@@ -240,6 +240,7 @@ func TestARequestDoesNotWaitBehindItsSessionsPlaceInTheQueue(t *testing.T) {
 		queued := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
 		first := s.a.next()
 		first.queue(at(1, 10, 0))
+		s.a.locked(func() { s.a.readable = true })
 		ask := func(ctx context.Context) (<-chan error, request) {
 			outcome := start(func() error { _, err := s.session.Request(ctx, key); return err })
 			recall := s.a.next()
@@ -280,4 +281,41 @@ func TestACreateAsksTheCellWhetherARecordThatItsSessionWaitsForExists(t *testing
 		time.Sleep(time.Second)
 		s.holds(len(outcome) == 0 && len(queued) == 0, "a call has ended before the session heard of the delete")
 	})
+}
+
+func TestARequestThatSharesAPlaceIsToldOfADelete(t *testing.T) {
+	for name, test := range map[string]struct {
+		ifExists       bool
+		before, after  uint64
+		acquire, wants error
+	}{
+		"the acquire creates it anew": {before: 3, wants: client.ErrNotFound},
+		"the acquire fails too":       {ifExists: true, before: 3, acquire: client.ErrNotFound, wants: client.ErrNotFound},
+		"it was never written":        {},
+		"it is not deleted":           {before: 3, after: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, client.Controller{Pool: "p"}, []string{"a:1"}, func(s *scene) {
+				var options []client.AcquireOption
+				if test.ifExists {
+					options = append(options, client.IfExists())
+				}
+				s.a.locked(func() { s.a.readable, s.a.version = true, test.before })
+				queued := start(func() error { _, err := s.session.Acquire(s.Context(), key, options...); return err })
+				first := s.a.next()
+				first.queue(at(1, 10, 0))
+				outcome := start(func() error { _, err := s.session.Request(s.Context(), key); return err })
+				s.a.next().succeed()
+				event := first.grantEvent(7)
+				if event.Grant.Version = test.after; test.ifExists {
+					event.Kind, event.Grant.Deleted = kestrelv1.SessionEvent_REVOKED, true
+				}
+				if s.a.push(at(1, 10, 1), event); test.ifExists {
+					s.a.next().fail(kestrelv1.Failure_NOT_FOUND)
+				}
+				s.is(<-queued, test.acquire)
+				s.is(<-outcome, test.wants)
+			})
+		})
+	}
 }

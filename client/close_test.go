@@ -123,3 +123,21 @@ func TestCloseWaitsForAReleaseAndNoLeaseResumesAfterIt(t *testing.T) {
 		})
 	}
 }
+
+// The cell knows nothing of a close's recall, and would take a released record out of its pool and bundle.
+func TestALeaseThatIsReleasedDuringACloseGoesWithIt(t *testing.T) {
+	var released chan error
+	play(t, client.Controller{Pool: "p", Work: func(ctx context.Context, lease *client.Lease) {
+		<-ctx.Done()
+		released <- lease.Release(ctx)
+	}}, []string{"a:1"}, func(s *scene) {
+		released = make(chan error, 1)
+		time.Sleep(time.Second)
+		lease := s.inherit()
+		closed := start(func() error { return s.session.Close(s.Context()) })
+		s.a.expectNothing()
+		s.is(<-released, client.ErrUnknown)
+		s.is(lease.Err(), client.ErrReleased)
+		s.is(<-closed, nil)
+	})
+}

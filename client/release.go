@@ -14,6 +14,9 @@ import (
 // Release ends the lease at once for the controller, lets its writes in flight finish, and then
 // frees the record for the next in its queue. [ErrFenced] says that the lease was over already.
 // Any other error is [ErrUnknown], and the library keeps trying.
+//
+// A recalled record passes on as the recall says. So while a session with a pool closes, the record goes
+// with the close, which is yet to come, and the error is [ErrUnknown].
 func (l *Lease) Release(ctx context.Context) error {
 	return l.leaveAndWait(ctx, &kestrelv1.ReleaseRequest{})
 }
@@ -58,6 +61,12 @@ func checkSuccessor(to string) error {
 func (l *Lease) leaveAndWait(ctx context.Context, request *kestrelv1.ReleaseRequest) error {
 	s := l.session
 	s.mu.Lock()
+	if l.ended == nil && request.To == "" && s.closing && s.controller.Pool != "" {
+		// The cell knows nothing of this recall, and would take the record out of its pool and bundle.
+		defer s.unlock()
+		l.leaveToPool()
+		return failf(ErrUnknown, "%q passes on when its session has closed", l.key)
+	}
 	d := l.departure
 	if l.ended == nil {
 		d = l.leave(request)

@@ -52,6 +52,8 @@ type scriptedNode struct {
 	// It does not reach cutCell even so. Every key is in cell 1, unless homes names another.
 	cutCell uint64
 	homes   map[string]uint64
+	// version is that of every record.
+	version uint64
 	// hangs makes a read that fails use up its time first.
 	hangs bool
 	site  string
@@ -172,8 +174,9 @@ func (n *scriptedNode) Get(ctx context.Context, r *kestrelv1.GetRequest) (_ *kes
 	if strings.HasPrefix(r.Key, "site/") {
 		return nil, status.Error(codes.PermissionDenied, r.Key)
 	}
-	hangs := false
+	hangs, record := false, &kestrelv1.Record{}
 	n.locked(func() {
+		record.Version = n.version
 		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, n.homes[limits.HomeOf(r.Key)], 1) {
 			err, hangs = errors.New("no majority"), n.hangs
 		} else if n.deleted {
@@ -183,7 +186,7 @@ func (n *scriptedNode) Get(ctx context.Context, r *kestrelv1.GetRequest) (_ *kes
 	if hangs {
 		<-ctx.Done()
 	}
-	return &kestrelv1.GetResponse{}, err
+	return &kestrelv1.GetResponse{Record: record}, err
 }
 
 func (n *scriptedNode) Renew(_ context.Context, renewal *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
