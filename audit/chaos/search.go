@@ -43,17 +43,22 @@ func (r *run) awaitWholeSearch(quiet time.Time, stopped []record.Host) {
 	unseen, visitors := unseenStops(history)
 	r.say("%d of %d visitors stopped unseen", len(unseen), visitors)
 	r.retireHosts(unseen)
-	deadline := time.Now().Add(flagLimit)
-	for _, host := range stopped {
-		r.awaitFlagOf(host, deadline)
-	}
-	r.retireHosts(stopped)
+	// Awaiting the stopped hosts' flags gives no other flag more time.
 	retired := time.Now()
+	overdue := func() bool { return time.Since(quiet) > flagLimit && time.Since(retired) > retirementLimit }
+	if len(stopped) > 0 {
+		for _, host := range stopped {
+			r.awaitFlagOf(host, overdue)
+		}
+		r.awaitNoFlagBut(stopped, overdue)
+		r.retireHosts(stopped)
+		retired = time.Now()
+	}
 	for r.ctx.Err() == nil {
-		overdue := time.Since(quiet) > flagLimit && time.Since(retired) > retirementLimit
+		late := overdue()
 		if q := (&record.Query{MaxCPU: 100, MinRAM: -1}); r.reader.Search(r.ctx, q) {
 			break
-		} else if overdue {
+		} else if late {
 			r.fail("search-settles", "a healthy fleet still flags %v", q.Missing)
 			break
 		}
@@ -62,14 +67,33 @@ func (r *run) awaitWholeSearch(quiet time.Time, stopped []record.Host) {
 }
 
 // awaitFlagOf requires that a host's site is flagged throughout, and in the end by that host's name.
-func (r *run) awaitFlagOf(host record.Host, deadline time.Time) {
+func (r *run) awaitFlagOf(host record.Host, overdue func() bool) {
 	for ; r.ctx.Err() == nil; r.sleep(200 * time.Millisecond) {
+		late := overdue()
 		answer, err := r.reader.Client.Search(r.ctx, client.Query{Sites: []string{host.Site}, Count: true})
 		if r.check(err); err != nil || slices.ContainsFunc(answer.Missing, func(gap client.Gap) bool { return gap.SilentHost == host.ID }) {
 			return
 		}
-		if !answer.Incomplete || time.Now().After(deadline) {
+		if !answer.Incomplete || late {
 			r.fail("search-silence", "%s stopped without a word, and no longer flags its site: %v", host.ID, answer.Missing)
+			return
+		}
+	}
+}
+
+// awaitNoFlagBut requires an answer of the whole fleet that only these hosts flag.
+func (r *run) awaitNoFlagBut(hosts []record.Host, overdue func() bool) {
+	other := func(gap client.Gap) bool {
+		return gap.SilentHosts != 1 || !slices.ContainsFunc(hosts, func(host record.Host) bool { return host.ID == gap.SilentHost })
+	}
+	for ; r.ctx.Err() == nil; r.sleep(200 * time.Millisecond) {
+		late := overdue()
+		answer, err := r.reader.Client.Search(r.ctx, client.Query{Count: true})
+		if r.check(err); err != nil || !slices.ContainsFunc(answer.Missing, other) {
+			return
+		}
+		if late {
+			r.fail("search-settles", "more than its stopped hosts flag a healthy fleet: %v", answer.Missing)
 			return
 		}
 	}
