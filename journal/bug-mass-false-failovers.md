@@ -114,7 +114,8 @@ These runs had ten cores, and other work shared the machine and its disk. All ar
 The third was slow from its start with hardly a lease in doubt, and one expiry took 8 s to commit. That points to the shared disk, which we did not measure.
 So five clean runs in a row are still owed, and nothing here cures the collapse of 384 nodes. There leaders got 5% of a core, as did every other busy process.
 
-The drill had waited for one moment at which no voter of any group was late. It now needs each group to have been seen whole with the voters that it has.
+The drill had waited for one moment at which no voter of any group was late. For the runs on an idle machine it needed only each group to have been seen whole with the voters that it had.
+That was less strict, so it waits for one moment again. The fleet of 384 nodes has not been run since.
 
 ## On an idle machine
 

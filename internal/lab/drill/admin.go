@@ -43,11 +43,9 @@ func (d *Drill) operate(call func(context.Context, *client.Client) error) error 
 	return call(ctx, operator)
 }
 
-// awaitRepair lets the fault last until every group has a leader and five voters, none of them dead, and has just been seen with all of those
-// heard and current. That need not be at one moment: a full machine always has a voter somewhere whose heartbeat is late.
+// awaitRepair lets the fault last until, at one moment, every group has five voters that are heard and current, none of them dead.
 func (o outage) awaitRepair(dead sites) {
 	o.Progress("waiting for five voters in every group")
-	whole, wholeAt := map[string][]string{}, map[string]time.Time{}
 	isDead := func(site string) bool { return slices.Contains(dead, o.number[site]) }
 	for {
 		err := o.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
@@ -55,17 +53,12 @@ func (o outage) awaitRepair(dead sites) {
 			if len(status.GetGroups()) == 0 {
 				return errors.Join(errors.New("no status"), err)
 			}
-			var unrepaired error
 			for _, group := range status.Groups {
-				voters := slices.Sorted(slices.Values(group.Voters))
-				if !weakened(group) {
-					whole[group.Name], wholeAt[group.Name] = voters, time.Now()
-				}
-				if group.Leader == "" || slices.ContainsFunc(voters, isDead) || !slices.Equal(voters, whole[group.Name]) || time.Since(wholeAt[group.Name]) > 5*repairPoll {
-					unrepaired = fmt.Errorf("%v", group)
+				if weakened(group) || slices.ContainsFunc(group.Voters, isDead) {
+					return fmt.Errorf("%v", group)
 				}
 			}
-			return unrepaired
+			return nil
 		})
 		if err == nil {
 			o.result.FiveVotersSeconds = o.age().Round(100 * time.Millisecond).Seconds()
