@@ -241,6 +241,9 @@ func TestARequestDoesNotWaitBehindItsSessionsPlaceInTheQueue(t *testing.T) {
 		first := s.a.next()
 		first.queue(at(1, 10, 0))
 		s.a.locked(func() { s.a.readable = true })
+		_, err := s.session.Create(s.Context(), key, nil)
+		s.is(err, client.ErrExists)
+
 		ask := func(ctx context.Context) (<-chan error, request) {
 			outcome := start(func() error { _, err := s.session.Request(ctx, key); return err })
 			recall := s.a.next()
