@@ -4,6 +4,7 @@
 - **Shows:** a region is cut off, and then freezes with all its clocks, dates and tools. After the thaw its answers have reports from before, and those within the region had no flag.
 - **Cause:** nothing on that side has moved, and no witness of the time can be reached.
 - **Fix, in part:** an answer for which no witness has replied is always flagged, as `NO_WITNESS` unless it has another gap. The reports in it can still be old.
+  The flag was later [widened](bug-frozen-witness-vouches.md) to every minority of the regions.
 - **Cost:** a node that reaches no other region flags even an answer that is within its region, or has met its limit. In a fleet of two regions that includes the survivor.
 - **Test:** `TestEveryAnswerThatNoWitnessVouchesForIsFlagged`. The first test now also requires the flag.
 

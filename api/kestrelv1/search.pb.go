@@ -42,7 +42,7 @@ const (
 	Coverage_OTHER_SITES Coverage_Gap = 6
 	// Hosts have been silent for over 15 s, and may be dead or cut off.
 	Coverage_LOST_HOSTS Coverage_Gap = 7
-	// No witness told the node the time. If all that it reaches froze with their clocks, the reports are older than they seem.
+	// Too few witnesses told the node the time. If all that it reaches froze with their clocks, the reports are older than they seem.
 	// It is given only to an answer that might have no other flag.
 	Coverage_NO_WITNESS Coverage_Gap = 8
 )

@@ -111,19 +111,14 @@ func TestACallerWaitsOnlyAtTheStartOfASplit(t *testing.T) {
 		require.Len(t, answer.Rows, r.size)
 		return took
 	}
-	cut := func(side int, sites []*Site) {
-		for _, site := range sites {
-			site.Side = side
-		}
-	}
-	cut(1, s.Sites[3:6])
+	split(1, s.Sites[3:6])
 	require.Less(t, ask(10*time.Second), gossip.Deadline, "one region is dark")
-	cut(1, s.Sites[3:])
+	split(1, s.Sites[3:])
 	require.Greater(t, ask(time.Second), handover.Oldest)
 	require.Less(t, ask(10*time.Second), 10*time.Millisecond)
-	cut(0, s.Sites)
+	split(0, s.Sites)
 	s.Run(10 * time.Second)
-	cut(1, s.Sites[3:])
+	split(1, s.Sites[3:])
 	require.Greater(t, ask(time.Second), handover.Oldest, "the split is a new one")
 }
 
@@ -141,10 +136,10 @@ func TestTheFirstCallerDoesNotWaitLongIntoASplit(t *testing.T) {
 	}
 }
 
-func TestAnAnswerCostsARoundTripToAnotherRegionOnlyIfItMakesNone(t *testing.T) {
+func TestAnAnswerCostsOneRoundTripToTheFarthestRegion(t *testing.T) {
 	s := warm(3, 3, 90, 0)
-	trip := s.Fleet.RoundTrip("r0", "r1")
-	for _, region := range []string{"r0", "r1"} {
+	trip := s.Fleet.RoundTrip("r0", "r2")
+	for _, region := range []string{"r0", "r1", "r2"} {
 		began, took := s.now, time.Duration(0)
 		s.Ask(s.Sites[0], &kestrelv1.SearchRequest{Regions: []string{region}}, func(Answer) { took = s.now - began })
 		s.Run(time.Second)
@@ -194,4 +189,113 @@ func TestEveryAnswerThatNoWitnessVouchesForIsFlagged(t *testing.T) {
 	answer := s.await(t, "r0-s1", &kestrelv1.SearchRequest{Limit: 1, Sites: []string{"r0-s1"}})
 	require.True(t, answer.LimitReached)
 	require.NotEmpty(t, answer.Missing)
+}
+
+func split(side int, sites []*Site) {
+	for _, site := range sites {
+		site.Side = side
+	}
+}
+
+// Messages from outside are lost during the freeze, as those of a connection that has timed out are.
+func TestWitnessesThatFrozeTooCannotVouchWhileAnotherIsReached(t *testing.T) {
+	const freeze = 14 * time.Second
+	for _, c := range []struct{ regions, sites, frozen int }{{3, 3, 6}, {5, 3, 6}, {5, 3, 12}, {1, 5, 4}} {
+		for asked := range min(c.sites, c.frozen) {
+			s := New(Config{Seed: 1, Fleet: topologytest.Reference(c.regions, c.sites)})
+			frozen, r := s.Sites[:c.frozen], s.newRack("host", 5, s.Sites[0])
+			s.Run(10 * time.Second)
+			answer, _ := s.askRegion(t, frozen[asked])
+			require.Len(t, answer.Rows, r.size)
+
+			r.at = nil
+			split(1, frozen)
+			for _, site := range frozen {
+				s.Freeze(site, freeze, true)
+			}
+			s.Run(freeze)
+			s.after(gossip.Deadline/4, nil, func() { split(0, frozen) })
+			answer, _ = s.askRegion(t, frozen[asked])
+			require.Empty(t, answer.Rows, "%+v, asked at %d", c, asked)
+		}
+	}
+}
+
+func TestAMinorityOfRegionsCannotVouchAlone(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(5, 3)})
+	few, many := s.newRack("few", 5, s.Sites[0]), s.newRack("many", 5, s.Sites[6])
+	s.Run(10 * time.Second)
+	split(1, s.Sites[:6])
+	for _, longest := range []time.Duration{gossip.Deadline, gossip.Deadline / 4} {
+		answer, took := s.askRegion(t, few.at)
+		require.Len(t, answer.Rows, few.size)
+		require.Equal(t, []string{"/ NO_WITNESS"}, missing(answer))
+		require.Less(t, took, longest)
+
+		answer, took = s.askRegion(t, many.at)
+		require.Len(t, answer.Rows, many.size)
+		require.Empty(t, answer.Missing)
+		require.Less(t, took, longest)
+		s.Run(6 * time.Second)
+	}
+	split(0, s.Sites)
+	s.Run(3 * time.Second)
+	answer, _ := s.askRegion(t, few.at)
+	require.Empty(t, answer.Missing)
+}
+
+func TestAnotherNodeStandsInForDeadWitnesses(t *testing.T) {
+	const sites = 4
+	for regions := 1; regions <= 2; regions++ {
+		for survivor := regions*sites - 3; survivor < regions*sites; survivor++ {
+			s := New(Config{Seed: 1, Fleet: topologytest.Reference(regions, sites)})
+			r := s.newRack("host", 5, s.Sites[0])
+			s.Run(10 * time.Second)
+			for _, site := range s.Sites[1+(regions-1)*(sites-1):] {
+				if site.index != survivor {
+					s.Kill(site)
+				}
+			}
+			s.Run(10 * time.Second)
+			answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Sites: []string{"r0-s0"}})
+			require.Len(t, answer.Rows, r.size)
+			require.Empty(t, missing(answer), "%d regions, survivor %d", regions, survivor)
+		}
+	}
+}
+
+// This is a known issue: the two read the same as two that have not frozen, whose answers a dark region must not flag.
+func TestAMajorityOfRegionsThatFreezesAndReachesNoOtherStillGivesOldReports(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	frozen, r := s.Sites[:6], s.newRack("host", 5, s.Sites[0])
+	s.Run(10 * time.Second)
+	r.at = nil
+	split(1, frozen)
+	for _, site := range frozen {
+		s.Freeze(site, time.Minute, true)
+	}
+	s.Run(time.Minute)
+	answer, _ := s.askRegion(t, frozen[1])
+	require.Len(t, answer.Rows, r.size)
+	require.Empty(t, answer.Missing)
+}
+
+func TestARegionThatFrozeForLessLongDoesNotEndTheWaitForTheOthers(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	racks := []*rack{s.newRack("near", 5, s.Sites[0]), s.newRack("far", 5, s.Sites[3])}
+	s.Run(10 * time.Second)
+	for region, r := range racks {
+		r.at = nil
+		for _, site := range s.Sites[3*region:][:3] {
+			site.Side = 1
+			s.Freeze(site, 40*time.Second-s.now, true)
+		}
+		s.Run(10 * time.Second)
+	}
+	s.Run(10 * time.Second)
+	s.after(gossip.Deadline/4, nil, func() { split(0, s.Sites) })
+	request := &kestrelv1.SearchRequest{Regions: []string{"r0", "r1"}}
+	s.Ask(s.Sites[1], request, func(first Answer) { require.Empty(t, first.Rows) })
+	s.Run(gossip.Deadline / 10)
+	require.Empty(t, s.await(t, "r0-s1", request).Rows)
 }

@@ -59,7 +59,7 @@ type job struct {
 	compared, disputed bool
 	// unwitnessed says that a freeze may yet make the job's rows look young, and held that it waits only to learn that.
 	unwitnessed, held bool
-	// alone says that the job has gone on with no witness's reply.
+	// alone says that the job has gone on without a quorum of witnesses.
 	alone bool
 
 	started, widenAt, deadline clock.Time
@@ -90,14 +90,14 @@ func (n *Node) Search(identity string, q *query.Query, now clock.Time, done func
 	if !n.charge(j, n.memory.JobBytes) {
 		return false
 	}
-	n.synchronize(func(replied bool) { n.onWitnessed(j, replied) })
+	n.synchronize(func(vouched bool) { n.onWitnessed(j, vouched) })
 	n.start(j, n.layout.Scope(q), Deadline)
 	return true
 }
 
 // onWitnessed lets a job's result go. One that has waited long, or through a freeze, is fetched again.
-func (n *Node) onWitnessed(j *job, replied bool) {
-	switch j.unwitnessed, j.alone = false, !replied; {
+func (n *Node) onWitnessed(j *job, vouched bool) {
+	switch j.unwitnessed, j.alone = false, !vouched; {
 	case !j.held:
 	case n.now.Sub(j.started) <= Deadline:
 		n.finish(j)

@@ -84,7 +84,7 @@ func NewNode(fleet *topology.Topology, self string, memory Memory, random *rand.
 		time:     fleetTime{local: now, ahead: -now.Sub(0)},
 		dialTime: longestDial, disputed: clock.Never, peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
-	n.strain.sampleAt, n.witness = clock.Forever, witness{silentSince: clock.Forever, again: clock.Forever}
+	n.strain.sampleAt, n.witness = clock.Forever, witness{next: clock.Never}
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
 	n.site = newSite(n.epoch, n.now, random)
 	n.relayout(groups.NewLayout(fleet, self))
@@ -195,7 +195,7 @@ func (n *Node) end() {
 		}
 	}
 	n.strain.lastStep = n.now
-	n.due = max(n.now, min(n.site.due(), n.portersDue(), n.membersDue(), n.jobsDue(), n.strain.sampleAt, n.heartbeatDue(), n.witness.due()))
+	n.due = max(n.now, min(n.site.due(), n.portersDue(), n.membersDue(), n.jobsDue(), n.strain.sampleAt, n.heartbeatDue(), n.witnessDue()))
 }
 
 // arrival is a message's sender and the time that its ages count back from.

@@ -74,6 +74,12 @@ const (
 	Deadline = time.Second
 	// LongDeadline takes its place once a long answer is on its way.
 	LongDeadline = 2500 * time.Millisecond
+	// witnessWait is how long a query waits for the other witnesses of the time, if one has replied.
+	witnessWait = Deadline - 100*time.Millisecond
+	// darkAfter is the silence of a witness after which no query waits for it.
+	darkAfter = Deadline + handover.Window
+	// questionInterval lets the queries at a busy node share their questions for the time.
+	questionInterval = 10 * time.Millisecond
 	// hopMargin is the part of a budget that is kept for passing the answer back.
 	hopMargin = 40 * time.Millisecond
 	// minBudget lets a region answer even if the topology overstates its distance.

@@ -3,58 +3,131 @@ package gossip
 import (
 	"slices"
 
+	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // witness is a node's questions for the time. A machine that froze with all its clocks has no sign of that
-// until a message comes from outside, so it can be sure only by a reply to a question that it asks afterwards.
+// until a message comes from one that did not, so it can be sure only by a reply to a question that it asks afterwards.
+// Any region may be the only one that did not freeze, so it asks them all.
+//
+// The waits are on the machine's clock, since the reply of a region that froze for less long
+// makes the fleet's time leap, and must not end the wait for the others.
 type witness struct {
-	// asked is the number of the last question, and turn the place of the node that was asked it last.
-	asked uint64
-	turn  int
-	// silentSince is when the oldest unanswered question was asked, and again when to ask another node. Both may be Forever.
-	silentSince, again clock.Time
-	waiting            []waiter
-	// heard is when a message last came from a node that could be a witness.
+	// panels and quorum were derived from layout.
+	layout *groups.Layout
+	panels []*panel
+	quorum int
+	// asked is the number of the last question, and next the earliest time for another.
+	asked   uint64
+	next    clock.Time
+	waiting []waiter
+	// heard is the fleet's time when a message last came from a node that could be a witness.
 	heard clock.Time
 }
 
-type waiter struct {
-	question     uint64
-	since, until clock.Time
-	done         func(replied bool)
+type panel struct {
+	groups.Panel
+	// turn is the place of the candidate to ask, and answered the last question that any has answered.
+	turn     int
+	answered uint64
+	// silentSince is when the oldest unanswered question was asked, and again when to ask another candidate. Both may be Forever.
+	silentSince, again clock.Time
 }
 
-// synchronize calls done, in this or a later step, once no freeze before now can make a report look young:
-// a witness has told the time, or every report from before has expired. A node that has long reached no
-// witness does not wait, so that each side of a split goes on searching. done is told whether a witness has replied,
-// or the fleet has none.
-func (n *Node) synchronize(done func(replied bool)) {
+// dark is when queries stop waiting for the panel.
+func (p *panel) dark() clock.Time { return p.silentSince.Add(darkAfter) }
+
+type waiter struct {
+	question uint64
+	since    clock.Time
+	done     func(vouched bool)
+}
+
+// panels are worked out on first use, because many nodes are never asked.
+func (n *Node) panels() []*panel {
 	w := &n.witness
-	until := min(n.now, min(w.silentSince, n.now).Add(Deadline)).Add(handover.Window)
-	if len(n.layout.Witnesses()) == 0 || until <= n.now {
-		done(len(n.layout.Witnesses()) == 0)
+	if w.layout == n.layout {
+		return w.panels
+	}
+	old := w.panels
+	fresh, quorum := n.layout.Panels()
+	w.layout, w.panels, w.quorum = n.layout, nil, quorum
+	for _, f := range fresh {
+		p := &panel{silentSince: clock.Forever, again: clock.Forever}
+		if i := slices.IndexFunc(old, func(o *panel) bool { return o.Name == f.Name }); i >= 0 {
+			p = old[i]
+			p.turn = max(slices.Index(f.Candidates, p.Candidates[p.turn]), 0)
+		}
+		p.Panel, w.panels = f, append(w.panels, p)
+	}
+	return w.panels
+}
+
+// synchronize calls done, in this or a later step, once the node has learnt what it can of a freeze before now.
+// done is told whether a quorum of witnesses has replied.
+func (n *Node) synchronize(done func(vouched bool)) {
+	w := &n.witness
+	if !slices.ContainsFunc(n.panels(), func(p *panel) bool { return n.time.local < p.dark() }) {
+		done(w.quorum == 0)
 		return
 	}
-	n.askTime()
-	w.waiting = append(w.waiting, waiter{w.asked, n.now, until, done})
+	w.waiting = append(w.waiting, waiter{w.asked + 1, n.time.local, done})
+	if n.time.local >= w.questionDue() {
+		n.askTime()
+	}
+}
+
+// verdict says when a waiter may go on if no more replies come. With none at all it waits until every earlier
+// report has expired. It waits for no panel that is dark, so that each side of a split goes on searching.
+func (w *witness) verdict(first waiter) (at clock.Time, vouched bool) {
+	replies, dark, limit := 0, first.since, handover.Window
+	for _, p := range w.panels {
+		if p.answered >= first.question {
+			replies, limit = replies+1, witnessWait
+		} else {
+			dark = max(dark, p.dark())
+		}
+	}
+	return min(first.since.Add(limit), dark), replies >= w.quorum
+}
+
+func (w *witness) release(now clock.Time) {
+	for len(w.waiting) > 0 {
+		at, vouched := w.verdict(w.waiting[0])
+		if now < at {
+			return
+		}
+		w.waiting[0].done(vouched)
+		w.waiting[0], w.waiting = waiter{}, w.waiting[1:]
+	}
 }
 
 func (n *Node) askTime() {
 	w := &n.witness
-	w.asked, w.silentSince = w.asked+1, min(w.silentSince, n.now)
-	to := n.layout.Witnesses()[max(slices.IndexFunc(n.layout.Witnesses(), n.responsive), 0)]
-	if due := n.ask(to, &searchwire.Message{TimeQuestion: w.asked}); w.again == clock.Forever {
-		w.await(n, to, due)
+	w.asked, w.next = w.asked+1, n.time.local.Add(questionInterval)
+	for _, p := range w.panels {
+		if n.time.local >= p.dark() {
+			continue
+		}
+		if again := n.askPanel(p); p.silentSince == clock.Forever {
+			p.silentSince, p.again = n.time.local, again
+		}
 	}
+}
+
+// askPanel returns when to ask another candidate.
+func (n *Node) askPanel(p *panel) clock.Time {
+	due := n.ask(p.Candidates[p.turn], &searchwire.Message{TimeQuestion: n.witness.asked})
+	return due.Add(n.forbearance() - n.time.ahead)
 }
 
 // suspectSplit starts the questions before a caller needs them. They may need connections, which a
 // machine that is short of CPU can do without.
 func (n *Node) suspectSplit() {
-	if n.witness.again == clock.Forever && len(n.layout.Witnesses()) > 0 && n.excess() == 0 {
+	if n.excess() == 0 && slices.ContainsFunc(n.panels(), func(p *panel) bool { return p.silentSince == clock.Forever }) {
 		n.askTime()
 	}
 }
@@ -65,46 +138,55 @@ func (n *Node) warnOfSplit(b *batch) {
 	if b.roll == nil || n.now.Sub(w.heard) <= heartbeatGap {
 		return
 	}
-	if n.suspectSplit(); w.silentSince < n.now.Add(-Deadline) {
+	n.suspectSplit()
+	if len(w.panels) > 0 && !slices.ContainsFunc(w.panels, func(p *panel) bool { return n.time.local.Sub(p.silentSince) <= Deadline }) {
 		n.send(b.site, &searchwire.Message{NoWitness: true, Heartbeat: true})
 	}
 }
 
-func (w *witness) await(n *Node, name string, due clock.Time) {
-	w.turn, w.again = slices.Index(n.layout.Witnesses(), name), due.Add(n.forbearance())
-}
-
-func (w *witness) release(replied bool, over func(waiter) bool) {
-	for len(w.waiting) > 0 && over(w.waiting[0]) {
-		w.waiting[0].done(replied)
-		w.waiting[0], w.waiting = waiter{}, w.waiting[1:]
+func (w *witness) questionDue() clock.Time {
+	if len(w.waiting) == 0 || w.waiting[len(w.waiting)-1].question <= w.asked {
+		return clock.Forever
 	}
+	return w.next
 }
 
-func (w *witness) due() clock.Time {
-	if len(w.waiting) == 0 {
-		return w.again
-	}
-	return min(w.again, w.waiting[0].until)
-}
-
-// tickWitness goes on asking in a split, so that the node knows when it has healed.
-func (n *Node) tickWitness() {
+func (n *Node) witnessDue() clock.Time {
 	w := &n.witness
-	w.release(false, func(first waiter) bool { return n.now >= first.until })
-	if n.now < w.again {
+	due := w.questionDue()
+	for _, p := range w.panels {
+		due = min(due, p.again)
+	}
+	if len(w.waiting) > 0 {
+		at, _ := w.verdict(w.waiting[0])
+		due = min(due, at)
+	}
+	if due == clock.Forever {
+		return due
+	}
+	return n.Reading(due)
+}
+
+// tickWitness goes on asking a silent panel, so that the node knows when it is back.
+func (n *Node) tickWitness() {
+	w, now := &n.witness, n.time.local
+	if now < n.witnessDue().Add(-n.time.ahead) {
 		return
 	}
-	witnesses := n.layout.Witnesses()
-	if w.again = clock.Forever; len(witnesses) == 0 {
-		w.silentSince = clock.Forever
-		return
+	for _, p := range n.panels() {
+		if now < p.again {
+			continue
+		}
+		p.turn = (p.turn + 1) % len(p.Candidates)
+		// Each candidate may cost a dial, so they follow quickly only while that can save a query.
+		if p.again = n.askPanel(p); len(w.waiting) == 0 || p.again.Sub(p.silentSince) >= witnessWait {
+			p.again = now.Add(probeInterval)
+		}
 	}
-	to := witnesses[(w.turn+1)%len(witnesses)]
-	due := n.ask(to, &searchwire.Message{TimeQuestion: w.asked})
-	if w.await(n, to, due); len(w.waiting) == 0 {
-		w.again = n.now.Add(probeInterval)
+	if now >= w.questionDue() {
+		n.askTime()
 	}
+	w.release(now)
 }
 
 // onTimeQuestion needs only the number, since every message brings the time.
@@ -116,10 +198,16 @@ func (n *Node) onTimeQuestion(at arrival, message *searchwire.Message) {
 	if at.base == clock.Never {
 		return
 	}
-	w := &n.witness
-	w.release(true, func(first waiter) bool { return first.question <= message.TimeQuestion })
-	if w.silentSince, w.again = clock.Forever, clock.Forever; len(w.waiting) > 0 {
-		w.silentSince = w.waiting[0].since
-		w.await(n, at.from, n.now.Add(patience+n.layout.RoundTrip(at.from)))
+	w, now := &n.witness, n.time.local
+	for _, p := range n.panels() {
+		turn := slices.Index(p.Candidates, at.from)
+		if turn < 0 || message.TimeQuestion <= p.answered {
+			continue
+		}
+		p.turn, p.answered = turn, message.TimeQuestion
+		if p.silentSince, p.again = clock.Forever, clock.Forever; p.answered < w.asked {
+			p.silentSince, p.again = now, now.Add(patience+n.layout.RoundTrip(at.from)+n.forbearance())
+		}
 	}
+	w.release(now)
 }

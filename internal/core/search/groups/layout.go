@@ -30,8 +30,7 @@ type Layout struct {
 	// Roster tells the fleet's regions and sites from any others.
 	Roster uint64
 
-	shards    map[string][]*Shard
-	witnesses []string
+	shards map[string][]*Shard
 }
 
 // NewLayout lays out the fleet for a site. The topology must be valid and hold the site.

@@ -178,26 +178,3 @@ func (l *Layout) watched() (watched []string) {
 	}
 	return watched
 }
-
-// Witnesses returns the nodes to ask for the time: one of each other region, the nearest first, and then a
-// second of each. A fleet of one region has only the node's neighbours.
-func (l *Layout) Witnesses() []string {
-	if l.witnesses != nil {
-		return l.witnesses
-	}
-	regions := slices.SortedStableFunc(slices.Values(l.Fleet.Regions), func(a, b topology.Region) int {
-		return cmp.Compare(l.Fleet.RoundTrip(l.Region, a.Name), l.Fleet.RoundTrip(l.Region, b.Name))
-	})
-	var ranks [2][]string
-	for _, region := range regions {
-		if region.Name == l.Region && len(regions) > 1 {
-			continue
-		}
-		names := slices.DeleteFunc(rendezvous.Ranked(l.Self, region.StartedNames()), func(name string) bool { return name == l.Self })
-		for rank, name := range names[:min(len(ranks), len(names))] {
-			ranks[rank] = append(ranks[rank], name)
-		}
-	}
-	l.witnesses = slices.Concat(ranks[:]...)
-	return l.witnesses
-}
