@@ -141,3 +141,23 @@ func TestAStandInsOldBatchDoesNotExcuseHostsThatCameHomeJustBeforeARestart(t *te
 		require.Equal(t, []string{"r0/r0-s0 LOST_HOSTS"}, missing(s.await(t, "r0-s2", &kestrelv1.SearchRequest{})), seed)
 	}
 }
+
+func TestAFarewellOutlastsACrashOfTheSiteThatHasJustHeededIt(t *testing.T) {
+	for seed := range uint64(10) {
+		s := New(Config{Seed: seed, Fleet: topologytest.Reference(2, 3)})
+		home := s.Sites[0]
+		r := s.newRack("host", 5, home)
+		r.sender = 1
+		s.Run(20*time.Second + s.upTo(time.Second))
+		saved := home.kestrel().Roll()
+		r.at = s.Sites[4]
+		r.retire()
+		s.Run(s.upTo(2 * time.Second))
+		for _, site := range s.Sites[1:3] {
+			s.Restart(site)
+		}
+		s.reboot(home, saved)
+		s.Run(40 * time.Second)
+		require.Empty(t, missing(s.await(t, "r0-s2", &kestrelv1.SearchRequest{})), seed)
+	}
+}

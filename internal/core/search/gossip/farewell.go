@@ -83,7 +83,11 @@ func (n *Node) onFarewells(from string, told []*searchwire.Farewell) {
 			s.retire(h, order, clock.Never, n.now)
 		}
 	}
-	n.reply(from, &searchwire.Message{Farewells: told})
+	// The sender forgets those that are heeded, so a crash must not undo them.
+	heeded := slices.DeleteFunc(slices.Clone(told), func(f *searchwire.Farewell) bool { return n.now < s.retired[f.Host].savedBy })
+	if len(heeded) > 0 {
+		n.reply(from, &searchwire.Message{Farewells: heeded})
+	}
 }
 
 func (n *Node) onFarewellsHeeded(from string, heeded []*searchwire.Farewell) {

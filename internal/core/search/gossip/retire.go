@@ -31,6 +31,8 @@ type retirement struct {
 	order Order
 	// born is when the last report was made, or Never, and noted when the host left the roll.
 	born, noted clock.Time
+	// savedBy is when the disk and the members should have a roll without the host.
+	savedBy clock.Time
 }
 
 // heed takes what a report says of those to come. Its Born is Never if it has no date. A host that is new
@@ -93,7 +95,7 @@ func (s *site) dismiss(h *host, now clock.Time) { s.retire(h, Order{}, clock.Nev
 
 // retire dismisses a host at its own word.
 func (s *site) retire(h *host, order Order, born, now clock.Time) {
-	r := retirement{stamp: s.remove(h), order: order, born: born, noted: now}
+	r := retirement{stamp: s.remove(h), order: order, born: born, noted: now, savedBy: now.Add(savingTime)}
 	if _, known := s.retired[h.hash]; known || len(s.retired) < maxRetirements {
 		s.retired[h.hash] = r
 	}

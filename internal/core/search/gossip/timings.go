@@ -26,6 +26,8 @@ const (
 	seekInterval, longestSeek = 10 * time.Second, 5 * time.Minute
 	// retirementMemory is for how long a call may be held up and still not undo a later retirement.
 	retirementMemory = 5 * time.Minute
+	// savingTime allows for a change of the roll to reach a batch, and then the disk.
+	savingTime = 3500 * time.Millisecond
 	// reminderTime is how long a restarted site that has regained its region leaves members to remind it.
 	reminderTime = 10 * time.Second
 	// witnessAge is the age up to which another site's batch shows that a host has moved there. The host
