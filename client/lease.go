@@ -258,7 +258,7 @@ func (l *Lease) restore() {
 		return
 	}
 	if l.unwanted {
-		l.insistOnRelease(false)
+		l.insistOnRelease(l.ownRelease())
 		return
 	}
 	l.ended, l.doubted, l.departure = nil, true, nil

@@ -279,3 +279,26 @@ func TestCloseWaitsForWritesAndThenEndsBelief(t *testing.T) {
 		s.is(err, client.ErrClosed)
 	})
 }
+
+// The request behind the recall may have been withdrawn, and the cell would then free the record.
+func TestTheReleaseOfARecalledLeaseKeepsItsRecordInThePool(t *testing.T) {
+	for _, recalled := range []bool{true, false} {
+		play(t, client.Controller{Pool: "p", Work: func(_ context.Context, lease *client.Lease) {
+			for !lease.Deadline().IsZero() {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}}, []string{"a:1"}, func(s *scene) {
+			time.Sleep(time.Second)
+			lease := s.inherit()
+			s.a.push(at(1, 10, 2), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Recalled: recalled}})
+			outcome := start(func() error { return lease.Release(s.Context()) })
+			for range 2 {
+				next := s.a.next()
+				s.holds(next.GetRelease().GetToPool() == recalled && next.GetRelease().GetNoReturn() == recalled, "the node got %v", next.Operation)
+				next.fail(kestrelv1.Failure_DENIED)
+			}
+			s.is(<-outcome, client.ErrUnknown)
+			time.Sleep(time.Second)
+		})
+	}
+}

@@ -15,10 +15,16 @@ import (
 // frees the record for the next in its queue. [ErrFenced] says that the lease was over already.
 // Any other error is [ErrUnknown], and the library keeps trying.
 //
-// A recalled record passes on as the recall says. So while a session with a pool closes, the record goes
-// with the close, which is yet to come, and the error is [ErrUnknown].
+// A recalled record passes on as the recall says, or to its pool if the request for it was withdrawn. While a
+// session with a pool closes, the record goes with the close, which is yet to come, and the error is [ErrUnknown].
 func (l *Lease) Release(ctx context.Context) error {
-	return l.leaveAndWait(ctx, &kestrelv1.ReleaseRequest{})
+	return l.leaveAndWait(ctx, "")
+}
+
+// ownRelease is the release that the controller has asked for. One that may only answer a recall does not
+// say that nobody need own the record.
+func (l *Lease) ownRelease() *kestrelv1.ReleaseRequest {
+	return &kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: l.recalled, NoReturn: l.recalled}
 }
 
 // Handoff is like [Lease.Release], but grants the record to a running controller: "name@site", or
@@ -31,7 +37,7 @@ func (l *Lease) Handoff(ctx context.Context, to string) error {
 	if err := checkSuccessor(to); err != nil {
 		return err
 	}
-	return l.leaveAndWait(ctx, &kestrelv1.ReleaseRequest{To: to})
+	return l.leaveAndWait(ctx, to)
 }
 
 // PrepareHandoff connects a controller to the record's cell, which across regions can take two
@@ -58,9 +64,13 @@ func checkSuccessor(to string) error {
 	return nil
 }
 
-func (l *Lease) leaveAndWait(ctx context.Context, request *kestrelv1.ReleaseRequest) error {
-	s := l.session
+// leaveAndWait hands the record to a controller, or releases it if none is named.
+func (l *Lease) leaveAndWait(ctx context.Context, to string) error {
+	s, request := l.session, &kestrelv1.ReleaseRequest{To: to}
 	s.mu.Lock()
+	if to == "" {
+		request = l.ownRelease()
+	}
 	if l.ended == nil && request.To == "" && s.closing && s.controller.Pool != "" {
 		// The cell knows nothing of this recall, and would take the record out of its pool and bundle.
 		defer s.unlock()
@@ -70,6 +80,7 @@ func (l *Lease) leaveAndWait(ctx context.Context, request *kestrelv1.ReleaseRequ
 	d := l.departure
 	if l.ended == nil {
 		d = l.leave(request)
+		d.called = true
 	} else if d == nil || d.request.To == "" || d.request.To != request.To || d.request.Key == l.key {
 		defer s.unlock()
 		l.unwanted = l.unwanted || request.To == ""
@@ -139,13 +150,13 @@ type departure struct {
 	writing atomic.Int32
 	done    chan struct{}
 	err     error
-	// abandoned says that a caller has been told that the outcome is unknown.
-	abandoned bool
+	// called says that the controller asked for it, and abandoned that a caller has been told that the outcome is unknown.
+	called, abandoned bool
 }
 
 // awaited reports whether a caller waits for the departure, which may be nil. A close would send its record elsewhere.
 func (d *departure) awaited() bool {
-	if d == nil || d.abandoned || d.request.ToPool {
+	if d == nil || d.abandoned || !d.called {
 		return false
 	}
 	select {
@@ -196,7 +207,7 @@ func (l *Lease) depart(d *departure, mates []*Lease) {
 	close(d.done)
 	switch {
 	case request.To == "" && err != nil && !errors.Is(err, ErrFenced) && !errors.Is(err, errNowFenced):
-		l.insistOnRelease(request.ToPool)
+		l.insistOnRelease(request)
 	case err == nil:
 		for _, left := range append(mates, l) {
 			left.drop()
@@ -218,10 +229,10 @@ func (l *Lease) depart(d *departure, mates []*Lease) {
 }
 
 // insistOnRelease is for a lease that the controller cannot resume, and that the cell may still hold.
-func (l *Lease) insistOnRelease(toPool bool) {
+func (l *Lease) insistOnRelease(request *kestrelv1.ReleaseRequest) {
 	s := l.session
 	go func() {
-		s.insist(l.key, s.releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
+		s.insist(l.key, s.releaseOperation(request))
 		s.mu.Lock()
 		defer s.unlock()
 		l.drop()
@@ -283,7 +294,7 @@ func (s *Session) giveToPool(leases []*Lease) {
 
 func (s *Session) releaseOperation(request *kestrelv1.ReleaseRequest) encoder {
 	// A controller without either would hold a record that came back, and never learn of it.
-	noReturn := request.ToPool && s.controller.Work == nil && s.controller.Notify == nil
+	noReturn := request.NoReturn || request.ToPool && s.controller.Work == nil && s.controller.Notify == nil
 	return func(id uint64, retry bool) *kestrelv1.Operation {
 		return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Release{Release: &kestrelv1.ReleaseRequest{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences,

@@ -5,5 +5,5 @@
 - **Cause:** only the library knows of a close's recall, so the cell took those for plain releases.
 - **Fix:** while a session with a pool closes, `Release` ends the lease for the controller, and the close passes the record on.
 - **Not chosen:** a release to the pool, which would split bundles and pass over a successor.
-- **Cost:** such a `Release` says `ErrUnknown`. It cannot wait for the close, which waits for `Work`. A session without a pool releases as before.
+- **Cost:** such a `Release` says `ErrUnknown`. It cannot wait for the close, which waits for `Work`. A session without a pool has no successor, and releases at once.
 - **Tests:** the case, and `TestALeaseThatIsReleasedDuringACloseGoesWithIt` in `client`, which failed without the fix.
