@@ -10,7 +10,7 @@ def check(path):
         by[row["op"]].append(row)
     # When each lease was last known to be live, and first known to be over.
     live, over, owners = {}, {}, defaultdict(dict)
-    states = [r for r in by["get"] if r["r"] == "ok"] + [{**r, "s": c["s"], "e": c["e"]} for c in by["list"] for r in c["records"]]
+    states = [r for r in by["get"] if r["r"] == "ok"] + [{**r, "s": c["s"], "e": c["e"]} for c in by["list"] if "backup" not in c for r in c["records"]]
     for r in states + [c for c in by["change"] if c["kind"] != "delete"]:
         if r["o"]:
             owners[r["k"], r["f"]].setdefault(r["o"], r)
