@@ -2,6 +2,7 @@ package searchsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -332,4 +333,21 @@ func TestHostsThatRetireAsSoonAsTheyAreFoundAtTheirStandInAreNotAwaited(t *testi
 		s.Run(30 * time.Second)
 		require.Empty(t, missing(s.await(t, other.Name, &kestrelv1.SearchRequest{})), seed)
 	}
+}
+
+func TestANodeWithANewDiskIsFlaggedUntilItReachesAMember(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 7)})
+	members := s.Sites[0].kestrel().Layout().Own.Groups[0].Usual()
+	others := slices.DeleteFunc(slices.Clone(s.Sites), func(site *Site) bool { return slices.Contains(members, site.Name) })
+	home, request := others[0], &kestrelv1.SearchRequest{Sites: []string{others[0].Name}}
+	r := s.newRack("host", 5, home)
+	s.Run(10 * time.Second)
+	r.at = nil
+	split(1, others[:2])
+	s.Restart(home)
+	s.Run(40 * time.Second)
+	require.Equal(t, []string{"r0/" + home.Name + " PARTIAL"}, missing(s.await(t, home.Name, request)))
+	split(0, s.Sites)
+	s.Run(20 * time.Second)
+	require.Equal(t, []string{"r0/" + home.Name + " LOST_HOSTS"}, missing(s.await(t, home.Name, request)))
 }

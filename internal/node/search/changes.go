@@ -22,6 +22,9 @@ import (
 // maxChangeBytes bounds the changes that wait for a roll that cannot be saved. Later ones are not noted.
 const maxChangeBytes = 4 << 20
 
+// These empty files say that hosts' returns, or hosts that have joined, may be missing from the others.
+const unsyncedFile, unsavedFile = "search-unsynced", "search-unsaved"
+
 // A wait of slowSync can make a host late, and the disk then counts as slow for slowMemory.
 const slowSync, slowMemory = 500 * time.Millisecond, time.Minute
 
@@ -67,7 +70,9 @@ func (f *changeFile) record(change *searchwire.Change, joined []uint64) <-chan s
 	written, began := make(chan struct{}), clock.Now()
 	admitJoined, admitReturned := detain(&f.joining, joined), detain(&f.returning, change.Arrived)
 	go func() {
-		_ = f.note(change)
+		if f.note(change) != nil && len(change.Arrived) > 0 {
+			f.markUnsaved(len(joined) > 0)
+		}
 		if close(written); len(change.Arrived) == 0 {
 			return
 		}
@@ -83,6 +88,15 @@ func (f *changeFile) record(change *searchwire.Change, joined []uint64) <-chan s
 		admitJoined()
 	}()
 	return written
+}
+
+// markUnsaved tells the next run that an arrival is not in the file. A full disk can still take an empty one.
+func (f *changeFile) markUnsaved(joined bool) {
+	dir, name := filepath.Dir(f.path), unsyncedFile
+	if joined {
+		name = unsavedFile
+	}
+	_, _ = os.WriteFile(filepath.Join(dir, name), nil, 0o600), f.flush(dir)
 }
 
 // detain holds up the calls of some hosts until admit is called.
@@ -140,7 +154,7 @@ func (f *changeFile) note(change *searchwire.Change) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.size > maxChangeBytes {
-		return nil
+		return errors.New("too many changes wait for the roll to be saved")
 	}
 	encoded := wire.Encode(&searchwire.Changes{Changes: []*searchwire.Change{change}})
 	f.all.Changes, f.size = append(f.all.Changes, change), f.size+len(encoded)
@@ -164,11 +178,15 @@ func (f *changeFile) prune(saved *searchwire.Roll) error {
 	f.all.Changes = slices.DeleteFunc(f.all.Changes, func(change *searchwire.Change) bool { return gossip.TakesIn(saved, change) })
 	encoded := wire.Encode(&f.all)
 	f.size = len(encoded)
-	// That needs no sync, which would hold up calls.
-	if f.size == 0 {
-		return os.WriteFile(f.path, nil, 0o600)
+	if f.size > 0 {
+		return replace(f.path, encoded)
 	}
-	return replace(f.path, encoded)
+	// That needs no sync, which would hold up calls.
+	if err := os.WriteFile(f.path, nil, 0o600); err != nil || saved == nil {
+		return err
+	}
+	// The roll takes in every change, even those that could not be written.
+	return os.RemoveAll(filepath.Join(filepath.Dir(f.path), unsavedFile))
 }
 
 func replace(path string, content []byte) error {

@@ -41,7 +41,12 @@ func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 		changesErr = errors.Join(changesErr, s.changes.prune(nil))
 	}
 	s.node.Remember(roll, s.changes.all.Changes)
-	f.warning = filepath.Join(dataDir, "search-unsynced")
+	if _, err := os.Stat(filepath.Join(dataDir, unsavedFile)); err == nil {
+		log.Warn("hosts joined that could not be saved, so the site flags searches until report --forget-silent", "dir", dataDir)
+		s.node.DoubtArrivals()
+		s.node.AwaitUnknown()
+	}
+	f.warning = filepath.Join(dataDir, unsyncedFile)
 	if _, err := os.Stat(f.warning); !errors.Is(err, fs.ErrNotExist) {
 		f.warned = true
 		s.node.DoubtArrivals()

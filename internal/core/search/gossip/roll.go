@@ -97,6 +97,13 @@ func (n *Node) DoubtArrivals() {
 	}
 }
 
+// AwaitUnknown says, after [Node.Remember], that hosts have joined which could not be saved. One lost host with
+// no name stands for them, until an operator says that they are gone.
+func (n *Node) AwaitUnknown() {
+	hash := HashID("")
+	n.site.absent[hash] = &host{hash: hash, arrival: n.site.change(), heard: clock.Never}
+}
+
 // absorb merges a copy of the roll into the site's, and reports whether a host that flagged the site has gone.
 func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 	theirs := historyOf(roll)
@@ -191,6 +198,9 @@ func (n *Node) recalling(partial bool) bool {
 	s := &n.site
 	if s.recallUntil != clock.Never && !s.firstRun && !s.inTouch && len(n.layout.Own.Sites) > 1 {
 		s.recallUntil = max(s.recallUntil, n.now.Add(reminderTime))
+		// A member that has no news for the site sends it nothing unasked.
+		keepers := n.keepers()
+		n.send(keepers[s.batches%uint64(len(keepers))], &searchwire.Message{})
 	}
 	if n.now >= s.recallUntil || s.firstRun && !partial {
 		s.recallUntil = clock.Never
@@ -198,10 +208,22 @@ func (n *Node) recalling(partial bool) bool {
 	return s.recallUntil != clock.Never
 }
 
+// keepers returns the other nodes that should have the site's roll. A stand-in that a split has just made has none.
+func (n *Node) keepers() []string {
+	group := n.layout.Own.Groups[0]
+	others := func(names []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == n.layout.Self })
+	}
+	if usual := others(group.Usual()); len(usual) > 0 {
+		return usual
+	}
+	return others(n.layout.Own.Sites)
+}
+
 // onReminder takes what a message from the region says of the site's hosts.
 func (n *Node) onReminder(at arrival, message *searchwire.Message) {
 	s := &n.site
-	s.inTouch = s.inTouch || at.base != clock.Never && at.from != n.layout.Self
+	s.inTouch = s.inTouch || s.recallUntil != clock.Never && at.base != clock.Never && slices.Contains(n.keepers(), at.from)
 	if s.absorb(message.YourRoll, n.now) {
 		n.markPartial()
 	}

@@ -78,7 +78,7 @@ type site struct {
 	partialUntil clock.Time
 	// started is when the node did, but for its pauses since.
 	started clock.Time
-	// A restarted site is partial until recallUntil. inTouch says that another node of the region has heard this run.
+	// A restarted site is partial until recallUntil. inTouch says that a keeper of its roll has heard this run.
 	recallUntil       clock.Time
 	firstRun, inTouch bool
 
