@@ -22,9 +22,6 @@ import (
 // maxChangeBytes bounds the changes that wait for a roll that cannot be saved. Later ones are not noted.
 const maxChangeBytes = 4 << 20
 
-// These empty files say that hosts' returns, or hosts that have joined, may be missing from the others.
-const unsyncedFile, unsavedFile = "search-unsynced", "search-unsaved"
-
 // A wait of slowSync can make a host late, and the disk then counts as slow for slowMemory.
 const slowSync, slowMemory = 500 * time.Millisecond, time.Minute
 
@@ -71,7 +68,7 @@ func (f *changeFile) record(change *searchwire.Change, joined []uint64) <-chan s
 	admitJoined, admitReturned := detain(&f.joining, joined), detain(&f.returning, change.Arrived)
 	go func() {
 		if f.note(change) != nil && len(change.Arrived) > 0 {
-			f.markUnsaved(len(joined) > 0)
+			f.markUnsaved(joined)
 		}
 		if close(written); len(change.Arrived) == 0 {
 			return
@@ -88,15 +85,6 @@ func (f *changeFile) record(change *searchwire.Change, joined []uint64) <-chan s
 		admitJoined()
 	}()
 	return written
-}
-
-// markUnsaved tells the next run that an arrival is not in the file. A full disk can still take an empty one.
-func (f *changeFile) markUnsaved(joined bool) {
-	dir, name := filepath.Dir(f.path), unsyncedFile
-	if joined {
-		name = unsavedFile
-	}
-	_, _ = os.WriteFile(filepath.Join(dir, name), nil, 0o600), f.flush(dir)
 }
 
 // detain holds up the calls of some hosts until admit is called.
@@ -186,7 +174,7 @@ func (f *changeFile) prune(saved *searchwire.Roll) error {
 		return err
 	}
 	// The roll takes in every change, even those that could not be written.
-	return os.RemoveAll(filepath.Join(filepath.Dir(f.path), unsavedFile))
+	return f.clearUnsaved()
 }
 
 func replace(path string, content []byte) error {

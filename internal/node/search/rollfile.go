@@ -41,10 +41,11 @@ func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 		changesErr = errors.Join(changesErr, s.changes.prune(nil))
 	}
 	s.node.Remember(roll, s.changes.all.Changes)
-	if _, err := os.Stat(filepath.Join(dataDir, unsavedFile)); err == nil {
-		log.Warn("hosts joined that could not be saved, so the site flags searches until report --forget-silent", "dir", dataDir)
+	if unsaved := s.changes.unsaved(); len(unsaved) > 0 {
 		s.node.DoubtArrivals()
-		s.node.AwaitUnknown()
+		for _, hash := range unsaved {
+			s.node.Await(hash)
+		}
 	}
 	f.warning = filepath.Join(dataDir, unsyncedFile)
 	if _, err := os.Stat(f.warning); !errors.Is(err, fs.ErrNotExist) {

@@ -127,25 +127,28 @@ func TestAHostsReturnIsAnsweredOnlyOnceItOrAWarningWouldOutlastAPowerCut(t *test
 	require.NoFileExists(t, file.warning)
 }
 
-func TestHostsThatJoinedOnAFullDiskFlagTheSiteAfterARestart(t *testing.T) {
-	for _, savedSince := range []bool{false, true} {
+func TestHostsThatJoinedOnAFullDiskAreAwaitedAfterARestart(t *testing.T) {
+	for _, c := range []struct {
+		hosts      int
+		savedSince bool
+		awaited    string
+	}{{1, false, "h0"}, {1, true, "h0"}, {maxUnsaved + 1, false, ""}} {
 		s, dir, log := newService(t), t.TempDir(), slog.New(slog.DiscardHandler)
 		file := s.OpenRoll(dir, log)
 		// A folder in the file's place fails every write.
 		require.NoError(t, os.Mkdir(s.changes.path, 0o700))
 		go func() { _ = s.Run(t.Context()) }()
-		_, err := s.Report(auth.With(t.Context(), auth.Anyone), &kestrelv1.ReportRequest{Hosts: reports(0, 1)})
+		_, err := s.Report(auth.With(t.Context(), auth.Anyone), &kestrelv1.ReportRequest{Hosts: reports(0, c.hosts)})
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(s.changes.path))
-		want := gossip.HashID("")
-		if savedSince {
+		if c.savedSince {
 			require.Eventually(t, func() bool { return len(s.roll.Load().GetArrivals()) > 0 }, time.Minute, time.Millisecond)
 			require.NoError(t, file.save(s.roll.Load()))
-			want = gossip.HashID("h0")
+			require.Empty(t, s.changes.unsaved())
 		}
 		restarted := newService(t)
 		restarted.OpenRoll(dir, log)
 		restarted.node.Tick(clock.Now().Add(2 * gossip.Interval))
-		require.Equal(t, []uint64{want}, restarted.node.Roll().Missing)
+		require.Equal(t, []uint64{gossip.HashID(c.awaited)}, restarted.node.Roll().Missing)
 	}
 }

@@ -97,10 +97,8 @@ func (n *Node) DoubtArrivals() {
 	}
 }
 
-// AwaitUnknown says, after [Node.Remember], that hosts have joined which could not be saved. One lost host with
-// no name stands for them, until an operator says that they are gone.
-func (n *Node) AwaitUnknown() {
-	hash := HashID("")
+// Await adds, after [Node.Remember], a host that joined and could not be saved.
+func (n *Node) Await(hash uint64) {
 	n.site.absent[hash] = &host{hash: hash, arrival: n.site.change(), heard: clock.Never}
 }
 
