@@ -11,7 +11,7 @@
 
 - **Failed attempts**, both at the last: a limit of the TTL and 2 s still evicted a TTL of 7 s. Putting off the report although unproven renewals followed failed `TestDelayedRenewalsTakeNoLongTTLPastTheBound`.
 - **Cost:** an heir with a long TTL rides out less in its first 4.5 s. A restarted voter confirms a long TTL only once that is proven.
-- **Left**, by reading and with no case:
+- **Left**, found by reading. The first and third have tests, `TestTwoOutagesInARowStillEvictALongTTL` and `TestAPowerCutStillTakesALongTTLPastTheBound`:
   - Two pauses, less than 1.2 s apart, evict a TTL of about 6.5 s or more if it cannot be believed again within 12 s of the first.
   - An heir's TTL still adds to the dead owner's, so two long ones can pass 15 s.
   - Voters that restart before any has warned, which takes about 5 s from a cut, must wait a whole TTL from then.

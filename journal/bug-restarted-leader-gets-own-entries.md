@@ -5,4 +5,4 @@
 - **Cause:** followers of a silent leader even out their logs in its name. They told that leader by the site last heard leading, which need not be its own, and so could take it for a follower after its restart.
 - **Fix:** they leave out the leader's replica too.
 - **Cost:** none.
-- **Test: none yet.** At that commit the seed panics without the fix and passes with it. Later changes gave that seed another story, and none of the first 2,500 shows the panic without the fix.
+- **Test:** `TestARestartedLeaderIsSentNoTailInItsOwnName`. The seed shows the panic only at that commit, where it passes with the fix.

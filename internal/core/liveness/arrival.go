@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // ends is a timer's deadline on the voter's clock, and in real time.
@@ -67,6 +68,15 @@ func (v *Voter) adopt(t *timer, session lease.Session, a *adoption, believesUnti
 	}
 }
 
+// mostAfterSilence is the longest term, grace included, of a session that arrives silent. Only a long TTL lapses and so
+// brings all its silence along. Any other may have spent a whole TTL before the freeze, which counts against the bound on a failover.
+func (t *timer) mostAfterSilence() time.Duration {
+	if t.TTL > LongTTL {
+		return limits.MaximumTTL
+	}
+	return limits.MaximumTTL - t.TTL
+}
+
 // deduct takes from a timer the silence that its session has brought with moving homes, so that a move
 // gives a dead owner no new TTL. The cell may learn of more silence later.
 func (v *Voter) deduct(t *timer, arrivals []lease.Arrival) {
@@ -77,7 +87,7 @@ func (v *Voter) deduct(t *timer, arrivals []lease.Arrival) {
 	for _, each := range arrivals {
 		name := termName{each.Home, each.Index}
 		if given, found := a.terms[name]; found && each.Spent > 0 {
-			a.terms[name] = term{given.allowed, given.earlier(v.after(given.allowed - each.Spent))}
+			a.terms[name] = term{given.allowed, given.earlier(v.after(min(given.allowed, t.mostAfterSilence()) - each.Spent))}
 		}
 	}
 	last := a.least

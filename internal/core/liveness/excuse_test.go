@@ -108,3 +108,14 @@ func TestAWarningTakesNothingFromAnOwnerThatIsProvenOrFromNewVoters(t *testing.T
 	c.Learn(warningOfFirst(0))
 	require.InDelta(t, sessionTTL, c.lasts(func() { c.step(0, noneSlow, 1) }), float64(firstTrust))
 }
+
+func TestAProofThatLaterRenewalsHaveOvertakenRestartsNoLongTTL(t *testing.T) {
+	c := startCrowd(limits.MaximumTTL)
+	straggler := &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{c.sequence + 1}, Unproven: []bool{false}}
+	c.sequence++
+	unproven := func(id uint64) (bool, bool) { return true, id == 1 }
+	const delay = 5 * time.Second
+	c.run(delay, unproven)
+	c.Hear("first", straggler, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
+	require.LessOrEqual(t, delay+c.untilReport(func() { c.run(period, unproven) }), limits.MaximumTTL+firstTrust)
+}

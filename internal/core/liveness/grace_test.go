@@ -54,3 +54,16 @@ func TestProofsJustAfterAnArrivalBuyOnlyTheTTL(t *testing.T) {
 		require.InDelta(t, lasts, c.lasts(func() { c.step(1, noneSlow) }), float64(firstTrust+period), "proven for %v", proven)
 	}
 }
+
+// The cell that it left had taken none of its renewals for nearly a TTL, and can vouch only for the time since the freeze.
+func TestACutOwnerThatArrivesSilentHasNoTimeBeyondTheBound(t *testing.T) {
+	const spent = 100 * time.Millisecond
+	for _, sessionTTL := range []time.Duration{4 * time.Second, LongTTL} {
+		c := startCrowd(sessionTTL)
+		c.sessions[0].Attachment = 9
+		c.arrive(spent)
+		lasts := c.lasts(func() { c.step(1, noneSlow) })
+		require.LessOrEqual(t, sessionTTL+spent+lasts, limits.MaximumTTL+period, "TTL %v", sessionTTL)
+		require.GreaterOrEqual(t, spent+lasts, sessionTTL-mostHold, "TTL %v", sessionTTL)
+	}
+}

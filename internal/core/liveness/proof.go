@@ -175,6 +175,12 @@ func (t *timer) untried() time.Duration {
 	return 0
 }
 
+// overtaken reports whether a renewal has come seconds behind later ones that were not believed. It proves
+// nothing about the present, and would take a long TTL past the bound on a failover.
+func (t *timer) overtaken(renewal row) bool {
+	return t.TTL > LongTTL && renewal.sequence >= t.sequence && t.latest-renewal.sequence > uint64(forgetAfter/period)
+}
+
 // mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would
 // take a long TTL past the bound on a failover. Such renewals stop being proven sooner than staleFor.
 // The fault may be a pause of the cell, with renewals waiting in its sockets, so this goes by real time.

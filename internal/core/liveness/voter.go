@@ -50,7 +50,8 @@ type heldRoll struct {
 
 type timer struct {
 	lease.Session
-	sequence uint64
+	// sequence is that of the last renewal that was taken, and latest of the newest that was heard.
+	sequence, latest uint64
 	// These are on the voter's clock. No acknowledgement of this voter's extends a belief past
 	// deadline. provenAt is the time of the session's last proven renewal.
 	deadline, provenAt time.Duration
@@ -250,6 +251,9 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	unable := !vouching || t.reported == t.Round || t.warned == t.Round
 	if unable && v.stranded {
 		answer.sequence = 0
+	}
+	if t.latest = max(t.latest, renewal.sequence); t.overtaken(renewal) {
+		return answer
 	}
 	v.weigh(t, renewal)
 	switch {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -95,4 +96,46 @@ func TestALapsingOwnerHasStoppedBelievingWhenItsHeirBegins(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The cell still takes the owner's renewals. A move that began now would give it new grace, and so would the next.
+func TestMovesWaitForAnOwnerThatSaysItIsCutOff(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", limits.DefaultTTL)
+		leader := s.byName["A1"].members[0].core
+		require.False(t, leader.Status().ExpiryNear)
+		owner.way = liveness.WayCut
+		s.runFor(time.Second)
+		require.True(t, owner.holds(key))
+		require.True(t, leader.Status().ExpiryNear)
+	})
+}
+
+// A known issue. Voters that all restart cannot know when they last vouched for the owner, and so wait a whole TTL.
+func TestAPowerCutStillTakesALongTTLPastTheBound(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", limits.MaximumTTL)
+		waiter := s.waiter("C2")
+		owner.way = liveness.WayCut
+		cut := s.now
+		s.runFor(4500 * time.Millisecond)
+		s.powerCut(s.cell.voters()...)
+		s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+		require.Greater(t, s.now-cut, grantWithin)
+	})
+}
+
+// A known issue. Each outage is shorter than the TTL, but what is heard between them may have been delayed and is not believed.
+func TestTwoOutagesInARowStillEvictALongTTL(t *testing.T) {
+	script(t, func(s scene) {
+		far := s.byName["D2"]
+		s.owner(far.name, limits.MaximumTTL)
+		for range 2 {
+			s.network.split([]*site{far}, s.except(far))
+			s.runFor(7 * time.Second)
+			s.network.heal()
+			s.runFor(500 * time.Millisecond)
+		}
+		require.Equal(t, 1, s.counts.Expiries)
+	})
 }
