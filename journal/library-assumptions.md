@@ -11,7 +11,7 @@ library promises, but in what the code took it to bound.
 | A snapshot's switch and the end of the old state are one step | The log's goroutine dropped the old generation before the replica's had heard. A stale read in between finds a record with no value and panics. The simulator's disk does both in one step, so it could not see this | The next save drops it. `TestOldStateOutlivesTheSwitchUntilTheReplicaKnows` |
 | Raft's limits bound the log in memory | They bound what is uncommitted. What is applied stays until a checkpoint, and Pebble is slower than the log, so each checkpoint was larger than the last | Large commands are refused, and a follower drops entries, behind a slow checkpoint. `replica/overload_test.go` |
 | A read is cheap | All that one read index confirmed were answered in one call, during which the leader sent no pulse | 8 MiB a turn. `TestLargeAnswersTakeTurns` |
-| gRPC's flow control slows a sender | A stream's first message is queued whatever its size, and a unary handler never learns when it left | The codec counts large buffers until gRPC frees them. `TestUnreadAnswersAreBounded` |
+| gRPC's flow control slows a sender | A stream's first message is queued whatever its size, and a unary handler never learns when it left | The codec counts large buffers until gRPC frees them. `TestUnreadAnswersAreCharged` |
 | 12 MiB of watch events cost 12 MiB | `UnmarshalVTUnsafe` makes a value part of its entry, which may be mostly refused writes | Events also end after 48 MiB of log. `TestEventsDoNotPinRefusedWrites` |
 | renameio makes a file durable | It syncs the file, not the directory, so a replica's deletion could outlast its tombstone | The directory is synced. No test: that needs a file system that reorders |
 | A salvage may skip changes of membership | They void reports of silence, so a void expiry could fence the writes after it | They are replayed. `TestSalvageReplaysChangesOfVoters` |

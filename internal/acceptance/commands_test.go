@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -208,7 +209,10 @@ func handoffDrainRevoke(u user) {
 	holder.exits(3).event("lost")
 	one.event("granted")
 
-	require.Contains(u, u.kestrel(4, "drain", "--controller", "won").exits(0).stderr.String(), "holds no record")
+	// The hint is left out if a cell is slow to list its records.
+	for deadline := time.Now().Add(launchtest.Patience); !strings.Contains(u.kestrel(4, "drain", "--controller", "won").exits(0).stderr.String(), "holds no record"); {
+		require.True(u, time.Now().Before(deadline), "a drain of a mistyped name gives no hint")
+	}
 	require.Empty(u, u.kestrel(4, "drain", "--controller", "one").exits(0).stderr.String())
 	one.event("recalled")
 	one.event("released")

@@ -267,6 +267,7 @@ func TestASalvagePrefersAFormerVotersNewerReplica(t *testing.T) {
 		site.Kill()
 		kept[site] = t.TempDir()
 		require.NoError(t, errors.Join(os.CopyFS(kept[site], os.DirFS(folder(site))), site.Start()))
+		launchtest.WaitReady(t, o.Cluster, site)
 	}
 	o.Expect(0, "", "admin", "drain", leaves.Name, "--wait", "2m")
 	for _, site := range o.Sites {
