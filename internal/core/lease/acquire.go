@@ -199,7 +199,7 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 // turn is the place of a waiter that has so many before it. A request passes those of other pools: it would recall
 // the record for them, and could not recall it from them.
 func (s *State) turn(r *record, mine waiter, before int) int {
-	if s.format < replica.FormatRequestsFirst || !r.held() || !mine.recalls(r) {
+	if s.format < replica.FormatWholeLots || !r.held() || !mine.recalls(r) {
 		return before
 	}
 	if i := slices.IndexFunc(r.queue[:before], func(w waiter) bool { return w.Controller.Pool != mine.Controller.Pool }); i >= 0 {

@@ -1,8 +1,10 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -23,6 +25,40 @@ func (s *State) grantLabelled(r *record, to claim, how way, label string) {
 	if s.grant(r, to, how); to.acquire != 0 && s.current() {
 		r.provisional, r.before = true, compact(before)
 		s.joinRecall(r)
+	}
+}
+
+// keepPool follows the grants of a lot. If some of it has come with no acquire, as in a handoff, the lot does not
+// owe its pool to one, and a cancel must not take part of it back to the old.
+func (s *State) keepPool(lot []*record) {
+	i := slices.IndexFunc(lot, func(r *record) bool { return r.held() && r.owner.acquire == 0 })
+	if i < 0 || s.format < replica.FormatWholeLots {
+		return
+	}
+	for _, r := range lot {
+		if r.provisional && r.owner.session == lot[i].owner.session && r.owner.acquire != 0 && r.before.GetPool() != r.pool {
+			r.before = detached(cmp.Or(r.before, &wire.Before{}))
+			r.before.Pool = r.pool
+			s.unsaved.record(r)
+		}
+	}
+}
+
+// sharePool gives one pool to a lot that came in answer to several acquires, of which one has been undone: the old
+// pool, unless some of the lot has been used.
+func (s *State) sharePool(undone *record) {
+	pool := undone.pool
+	if pool == "" || s.format < replica.FormatWholeLots {
+		return
+	}
+	lot := matching(s.leavingLot(undone), func(r *record) bool { return r.pool != "" && (r.together || r.gathering) })
+	if i := slices.IndexFunc(lot, func(r *record) bool { return r.pool != pool && (!r.provisional || r.before.GetPool() != pool) }); i >= 0 {
+		pool = lot[i].pool
+	}
+	for _, r := range lot {
+		if r.pool != pool {
+			s.reindex(r, func() { r.pool = pool })
+		}
 	}
 }
 
@@ -65,6 +101,7 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 	}
 	leaving := granted
 	if granted[0].together {
+		s.sharePool(granted[0])
 		leaving = slices.Concat(granted, granted[0].gathered(id))
 		// The rest of the lot may have come without an acquire, or in answer to another.
 		for _, mate := range s.heldLot(granted[0]) {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -160,4 +161,50 @@ func TestAHomeThatIsAddedAfterARestoreRepeatsNoRevision(t *testing.T) {
 	c.fill(3, 0)
 	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: "h/", After: 2}}})
 	require.Equal(t, wire.Code_COMPACTED, answer.Code)
+}
+
+// chainHasOneHeir lets a standby of each pool inherit, and requires that of the given pool to have the chain.
+func (c *testCell) chainHasOneHeir(pool string) {
+	c.letGo(slices.DeleteFunc(slices.Clone(chain), func(key string) bool { return !c.records[key].recalled })...)
+	other := standBy(6, 3)
+	other.GetAttach().Controller.Pool = "tools"
+	c.all(standBy(4, 3), other)
+	c.command(&wire.Command{Deal: deal(4, 6)})
+	c.chainIsAt(map[string]string{"pool": "e@site", "tools": "g@site"}[pool])
+}
+
+func TestACancelLeavesAHandedBundleInOnePool(t *testing.T) {
+	for name, since := range map[string]func(*testCell){
+		"still held":      func(*testCell) {},
+		"part given back": func(c *testCell) { c.letGo("h/1") },
+		"given back":      func(c *testCell) { c.letGo(chain...) },
+		"expired":         func(c *testCell) { c.command(&wire.Command{Expire: c.expiry(2), Deal: deal()}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, late := chainCell(t), inPool("tools", acquire(2, "h/1"))
+			c.expect(wire.Code_QUEUED, late)
+			c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, To: "c", BundleFences: []uint64{2, 3}}))
+			since(c)
+			c.restart()
+			c.ok(cancel(2, "h/1", late.Id))
+			c.chainHasOneHeir("tools")
+		})
+	}
+}
+
+func TestACancelOfOneOfSeveralAcquiresLeavesTheirBundleInOnePool(t *testing.T) {
+	for pool, since := range map[string]func(*testCell){
+		"pool":  func(*testCell) {},
+		"tools": func(c *testCell) { c.ok(write(&wire.Mutation{Key: "h/3", Fence: c.read("h/3").Fence})) },
+	} {
+		t.Run(pool, func(t *testing.T) {
+			c, late := chainCell(t), inPool("tools", acquire(2, "h/1"))
+			c.all(late, inPool("tools", acquire(2, "h/2")), inPool("tools", acquire(2, "h/3")))
+			c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, ToPool: true, BundleFences: []uint64{2, 3}}))
+			since(c)
+			c.restart()
+			c.ok(cancel(2, "h/1", late.Id))
+			c.chainHasOneHeir(pool)
+		})
+	}
 }

@@ -1,6 +1,10 @@
 package lease
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/kestrel/internal/core/replica"
+)
 
 // A controller that waits for only part of a lot stands back while another can take all of it, and keeps
 // its place. Such a lot is planned for, recalled and dealt as if it had no queue. While it has no owner it is
@@ -87,8 +91,16 @@ func (s *State) passLot(lot []*record, to *session) {
 // grantLot answers one acquire with a bundle, less what it may not hold.
 func (s *State) grantLot(lot []*record, to claim) {
 	together := s.holdsTogether(lot)
+	// A revoke lets in only those that have a use for part of the lot.
+	letIn := matching(lot, func(r *record) bool {
+		if together || !awaited(r) {
+			return false
+		}
+		w := r.queue[0]
+		return !w.recall && w.session != to.session && (s.format < replica.FormatWholeLots || !s.takesWhole(w, lot))
+	})
 	for _, r := range lot {
-		if s.mayHold(to.session, r) && (together || !awaited(r) || r.queue[0].recall || r.queue[0].session == to.session) {
+		if s.mayHold(to.session, r) && !slices.Contains(letIn, r) {
 			s.pass(r, to)
 		} else if r.gathering || r.owner.session != nil {
 			s.vacate(r, true)

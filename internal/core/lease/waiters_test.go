@@ -222,3 +222,14 @@ func TestARequestGoesBeforeTheWaitersOfOtherPools(t *testing.T) {
 		})
 	}
 }
+
+func TestARevokeLeavesARequestedBundleWholeThoughAnHeirWaits(t *testing.T) {
+	for format, third := range map[replica.Format]string{replica.CurrentFormat: "c@site", replica.FormatSuccessorsPool: "e@site"} {
+		c := chainCell(t)
+		c.SetFormat(format)
+		c.all(standBy(4, 3), asHeir(acquire(4, "h/3")), request(2, "h/1"))
+		c.ok(revoke("h/1", false))
+		c.letGo(chain...)
+		require.Equal(t, []string{"c@site", "c@site", third}, c.owners(chain...))
+	}
+}

@@ -24,11 +24,11 @@ const (
 	Format050
 	// FormatSuccessorsPool puts an inherited record in the pool of the successor that it is drained to.
 	FormatSuccessorsPool
-	// FormatRequestsFirst puts a request before the waiters of other pools.
-	FormatRequestsFirst
+	// FormatWholeLots keeps a lot whole through a revoke or a cancel, and puts a request before the waiters of other pools.
+	FormatWholeLots
 
 	// CurrentFormat is the one that this release writes, and the newest that it reads.
-	CurrentFormat = FormatRequestsFirst
+	CurrentFormat = FormatWholeLots
 )
 
 // ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has
