@@ -300,7 +300,9 @@ type Invitation struct {
 	Term    uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Asks for an answer at once, with the operation that the node has begun, if it had to.
-	Early         bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
+	// Asks for this session's successor, and not for a key's next owner. The controller is then optional.
+	Leaver        *Leaver `protobuf:"bytes,9,opt,name=leaver,proto3" json:"leaver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,19 +393,98 @@ func (x *Invitation) GetEarly() bool {
 	return false
 }
 
+func (x *Invitation) GetLeaver() *Leaver {
+	if x != nil {
+		return x.Leaver
+	}
+	return nil
+}
+
+// Leaver is a session that drains or closes.
+type Leaver struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Identity   string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	Controller *Controller            `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
+	// Where it may have leases.
+	Cells         []uint64 `protobuf:"varint,4,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leaver) Reset() {
+	*x = Leaver{}
+	mi := &file_wire_standby_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leaver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leaver) ProtoMessage() {}
+
+func (x *Leaver) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_standby_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leaver.ProtoReflect.Descriptor instead.
+func (*Leaver) Descriptor() ([]byte, []int) {
+	return file_wire_standby_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Leaver) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Leaver) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Leaver) GetController() *Controller {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+func (x *Leaver) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type InvitationAnswer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Attached bool                   `protobuf:"varint,2,opt,name=attached,proto3" json:"attached,omitempty"`
 	// The sender may submit this too. It applies once.
-	Attach        *Operation `protobuf:"bytes,3,opt,name=attach,proto3" json:"attach,omitempty"`
+	Attach *Operation `protobuf:"bytes,3,opt,name=attach,proto3" json:"attach,omitempty"`
+	// A leaver's successor, or zero. Until `attached` is set, another answer follows.
+	Successor     uint64 `protobuf:"fixed64,4,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InvitationAnswer) Reset() {
 	*x = InvitationAnswer{}
-	mi := &file_wire_standby_proto_msgTypes[4]
+	mi := &file_wire_standby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +496,7 @@ func (x *InvitationAnswer) String() string {
 func (*InvitationAnswer) ProtoMessage() {}
 
 func (x *InvitationAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_standby_proto_msgTypes[4]
+	mi := &file_wire_standby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +509,7 @@ func (x *InvitationAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvitationAnswer.ProtoReflect.Descriptor instead.
 func (*InvitationAnswer) Descriptor() ([]byte, []int) {
-	return file_wire_standby_proto_rawDescGZIP(), []int{4}
+	return file_wire_standby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InvitationAnswer) GetId() uint64 {
@@ -450,6 +531,13 @@ func (x *InvitationAnswer) GetAttach() *Operation {
 		return x.Attach
 	}
 	return nil
+}
+
+func (x *InvitationAnswer) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
 }
 
 var File_wire_standby_proto protoreflect.FileDescriptor
@@ -482,7 +570,7 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +
 	"\n" +
 	"capacities\x18\x03 \x03(\rR\n" +
-	"capacities\"\xbe\x01\n" +
+	"capacities\"\xec\x01\n" +
 	"\n" +
 	"Invitation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
@@ -494,11 +582,20 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\x04cell\x18\x05 \x01(\x04R\x04cell\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05early\x18\b \x01(\bR\x05early\"o\n" +
+	"\x05early\x18\b \x01(\bR\x05early\x12,\n" +
+	"\x06leaver\x18\t \x01(\v2\x14.kestrel.wire.LeaverR\x06leaver\"\x8e\x01\n" +
+	"\x06Leaver\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x128\n" +
+	"\n" +
+	"controller\x18\x03 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
+	"controller\x12\x14\n" +
+	"\x05cells\x18\x04 \x03(\x04R\x05cells\"\x8d\x01\n" +
 	"\x10InvitationAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\battached\x18\x02 \x01(\bR\battached\x12/\n" +
-	"\x06attach\x18\x03 \x01(\v2\x17.kestrel.wire.OperationR\x06attachB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x06attach\x18\x03 \x01(\v2\x17.kestrel.wire.OperationR\x06attach\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\x06R\tsuccessorB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_standby_proto_rawDescOnce sync.Once
@@ -512,27 +609,31 @@ func file_wire_standby_proto_rawDescGZIP() []byte {
 	return file_wire_standby_proto_rawDescData
 }
 
-var file_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_standby_proto_goTypes = []any{
 	(*StandbyMessage)(nil),   // 0: kestrel.wire.StandbyMessage
 	(*PoolMember)(nil),       // 1: kestrel.wire.PoolMember
 	(*StandbyPlan)(nil),      // 2: kestrel.wire.StandbyPlan
 	(*Invitation)(nil),       // 3: kestrel.wire.Invitation
-	(*InvitationAnswer)(nil), // 4: kestrel.wire.InvitationAnswer
-	(*Operation)(nil),        // 5: kestrel.wire.Operation
+	(*Leaver)(nil),           // 4: kestrel.wire.Leaver
+	(*InvitationAnswer)(nil), // 5: kestrel.wire.InvitationAnswer
+	(*Controller)(nil),       // 6: kestrel.wire.Controller
+	(*Operation)(nil),        // 7: kestrel.wire.Operation
 }
 var file_wire_standby_proto_depIdxs = []int32{
 	1, // 0: kestrel.wire.StandbyMessage.members:type_name -> kestrel.wire.PoolMember
 	2, // 1: kestrel.wire.StandbyMessage.plans:type_name -> kestrel.wire.StandbyPlan
 	3, // 2: kestrel.wire.StandbyMessage.invitation:type_name -> kestrel.wire.Invitation
-	4, // 3: kestrel.wire.StandbyMessage.invitation_answer:type_name -> kestrel.wire.InvitationAnswer
+	5, // 3: kestrel.wire.StandbyMessage.invitation_answer:type_name -> kestrel.wire.InvitationAnswer
 	2, // 4: kestrel.wire.PoolMember.plan:type_name -> kestrel.wire.StandbyPlan
-	5, // 5: kestrel.wire.InvitationAnswer.attach:type_name -> kestrel.wire.Operation
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 5: kestrel.wire.Invitation.leaver:type_name -> kestrel.wire.Leaver
+	6, // 6: kestrel.wire.Leaver.controller:type_name -> kestrel.wire.Controller
+	7, // 7: kestrel.wire.InvitationAnswer.attach:type_name -> kestrel.wire.Operation
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_standby_proto_init() }
@@ -547,7 +648,7 @@ func file_wire_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_standby_proto_rawDesc), len(file_wire_standby_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

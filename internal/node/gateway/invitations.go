@@ -37,9 +37,14 @@ type invitation struct {
 func (g *Server) newInvitation(controller, home, key string, answers int) *invitation {
 	cell, _ := g.config.Caller.Table().Home(home)
 	seen := g.config.Caller.Sighting(cell)
-	i := &invitation{server: g, answers: make(chan *wire.InvitationAnswer, answers), Invitation: &wire.Invitation{
-		Id: rand.Uint64(), Controller: controller, Key: key, Cell: uint64(cell), Leader: seen.Leader, Term: seen.Term, Applied: seen.Applied,
-	}}
+	return g.openInvitation(&wire.Invitation{
+		Controller: controller, Key: key, Cell: uint64(cell), Leader: seen.Leader, Term: seen.Term, Applied: seen.Applied,
+	}, answers)
+}
+
+func (g *Server) openInvitation(message *wire.Invitation, answers int) *invitation {
+	message.Id = rand.Uint64()
+	i := &invitation{server: g, answers: make(chan *wire.InvitationAnswer, answers), Invitation: message}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.invitations[i.Id] = i.answers
@@ -168,6 +173,10 @@ func (g *Server) invited(from, origin string, invitation *wire.Invitation) {
 	answer := func(answer *wire.InvitationAnswer) {
 		answer.Id = invitation.Id
 		sendMessage(g.config.Network, from, &wire.StandbyMessage{InvitationAnswer: answer, To: origin})
+	}
+	if invitation.Leaver.GetController() != nil {
+		go g.offerSuccessor(invitation, answer)
+		return
 	}
 	for _, s := range g.namesakes(invitation.Controller) {
 		if s.accept(invitation, answer) {

@@ -19,27 +19,27 @@ const joinPatience = 3 * time.Second
 // findSuccessor returns the session of this node that should get the records of one that leaves, or
 // nil: the named one, or else the newest of the same name that takes the pool's records, or else
 // the site's only other heir of the pool. Those that may hold none of its keys do not count.
-func (g *Server) findSuccessor(leaving *session, name string) *session {
-	own := leaving.controller
+func (g *Server) findSuccessor(leaving *wire.Leaver, name string) *session {
+	own := leaving.Controller
 	var named, heirs []*session
 	for _, s := range g.allSessions() {
 		s.mu.Lock()
-		willing, heir := s != leaving && s.live(time.Now()) && !s.draining, s.capacity > 0
+		willing, heir := s.who.session != leaving.Session && s.live(time.Now()) && !s.draining, s.capacity > 0
 		s.mu.Unlock()
 		switch its := s.controller; {
 		case !willing:
 		case name != "":
-			if s.named(name) && s.meets(leaving) {
+			if s.named(name) && s.meets(own) {
 				named = append(named, s)
 			}
 		case own.Pool == "" || its.Pool != own.Pool || its.Site != own.Site:
-		case its.Name == own.Name && s.who.name == leaving.who.name && (heir || its.Failback):
+		case its.Name == own.Name && s.who.name == leaving.Identity && (heir || its.Failback):
 			named = append(named, s)
-		case heir && s.meets(leaving):
+		case heir && s.meets(own):
 			heirs = append(heirs, s)
 		}
 	}
-	kin := slices.DeleteFunc(slices.Clone(named), func(s *session) bool { return s.who.name != leaving.who.name || !s.meets(leaving) })
+	kin := slices.DeleteFunc(slices.Clone(named), func(s *session) bool { return s.who.name != leaving.Identity || !s.meets(own) })
 	if len(kin) > 0 {
 		named = kin
 	}
@@ -52,9 +52,9 @@ func (g *Server) findSuccessor(leaving *session, name string) *session {
 	return nil
 }
 
-// meets reports whether two sessions may hold some of the same keys.
-func (s *session) meets(other *session) bool {
-	own, its := s.certified.Load().Prefixes, other.certified.Load().Prefixes
+// meets reports whether the session may hold some of the same keys as another controller.
+func (s *session) meets(other *wire.Controller) bool {
+	own, its := s.certified.Load().Prefixes, other.Prefixes
 	return len(own) == 0 || len(its) == 0 || slices.ContainsFunc(own[1:], func(a string) bool {
 		return slices.ContainsFunc(its[1:], func(b string) bool { return limits.Meet(a, b) })
 	})
@@ -65,39 +65,107 @@ func (s *session) named(name string) bool {
 	return name == s.controller.Name || name == s.controller.Name+"@"+s.controller.Site
 }
 
-// prepareSuccessor returns the ID of a leaving session's successor, or zero. One that takes the
-// session's place is first attached to the cells; a mere heir stands by where it has room.
-func (g *Server) prepareSuccessor(ctx context.Context, leaving *session, name string, cells []group.ID) (uint64, error) {
-	successor := g.findSuccessor(leaving, name)
-	switch {
-	case successor == nil && name != "":
-		return 0, failf(kestrelv1.Failure_REFUSED, "no other running controller on this node is named %q and may hold the session's keys", name)
-	case successor == nil:
-		return 0, nil
-	case name != "" || successor.controller.Name == leaving.controller.Name:
-		successor.join(ctx, cells)
-	}
-	return successor.who.session, nil
+// replaces reports whether a successor takes the place of a session that leaves, and so must be attached to its
+// cells. A mere heir stands by where it has room.
+func (s *session) replaces(leaving *wire.Leaver, name string) bool {
+	return name != "" || s.controller.Name == leaving.Controller.Name
 }
 
-// join attaches the session to cells, and waits a while for that.
-func (s *session) join(ctx context.Context, cells []group.ID) {
-	joined := make(chan struct{}, len(cells))
-	s.mu.Lock()
+// prepareSuccessor returns the ID of a leaving session's successor, or zero. A session that has been carried
+// here may have left its successor at the node of its own site.
+func (g *Server) prepareSuccessor(ctx context.Context, s *session, name string, cells []group.ID) (uint64, error) {
+	leaving := &wire.Leaver{Session: s.who.session, Identity: s.who.name, Controller: s.certified.Load()}
 	for _, cell := range cells {
-		if l := s.link(cell); l.attached() {
-			l.usedAt = time.Now()
-			joined <- struct{}{}
-		} else {
-			s.attach(&route.Operation{Cell: cell}, &wire.Attach{}, func(*link, *wire.Result, error) { joined <- struct{}{} })
+		leaving.Cells = append(leaving.Cells, uint64(cell))
+	}
+	successor := g.findSuccessor(leaving, name)
+	if successor != nil && successor.replaces(leaving, name) {
+		successor.join(ctx, leaving.Cells)
+		return successor.who.session, nil
+	}
+	if id := g.inviteSuccessor(ctx, leaving, name); id != 0 {
+		return id, nil
+	}
+	switch {
+	case successor != nil:
+		return successor.who.session, nil
+	case name != "":
+		return 0, failf(kestrelv1.Failure_REFUSED, "no other running controller on this node is named %q and may hold the session's keys", name)
+	}
+	return 0, nil
+}
+
+// inviteSuccessor has the node of a session's own site prepare its successor, unless that is this one. It returns
+// zero if there is none, or that node is silent.
+func (g *Server) inviteSuccessor(ctx context.Context, leaving *wire.Leaver, name string) (successor uint64) {
+	site := leaving.Controller.Site
+	_, known := g.config.Topology().Site(site)
+	if !known || site == g.config.Site || name == "" && (leaving.Controller.Pool == "" || len(leaving.Cells) == 0) {
+		return 0
+	}
+	i := g.openInvitation(&wire.Invitation{Controller: name, Leaver: leaving}, 2*invitationTries)
+	defer i.close()
+	ctx, cancel := awaitingSuccessor(ctx)
+	defer cancel()
+	again := time.NewTicker(handoffPatience/invitationTries + g.roundTripTo(site))
+	defer again.Stop()
+	sendMessage(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
+	for tries := 1; ; {
+		select {
+		case answer := <-i.answers:
+			if successor = answer.Successor; successor == 0 || answer.Attached {
+				return successor
+			}
+			again.Stop()
+		case <-again.C:
+			if tries++; tries > invitationTries {
+				return 0
+			}
+			sendMessage(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
+		case <-ctx.Done():
+			return successor
 		}
 	}
-	s.unlock()
+}
+
+// offerSuccessor answers inviteSuccessor.
+func (g *Server) offerSuccessor(invitation *wire.Invitation, answer func(*wire.InvitationAnswer)) {
+	leaving, name := invitation.Leaver, invitation.Controller
+	successor := g.findSuccessor(leaving, name)
+	if successor == nil {
+		answer(&wire.InvitationAnswer{})
+		return
+	}
+	if successor.replaces(leaving, name) {
+		answer(&wire.InvitationAnswer{Successor: successor.who.session})
+		successor.join(g.leaving, leaving.Cells)
+	}
+	answer(&wire.InvitationAnswer{Successor: successor.who.session, Attached: true})
+}
+
+// awaitingSuccessor leaves at least half of a call's time for the cells.
+func awaitingSuccessor(ctx context.Context) (context.Context, context.CancelFunc) {
 	patience := joinPatience
 	if deadline, set := ctx.Deadline(); set {
 		patience = min(patience, time.Until(deadline)/2)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	return context.WithTimeout(ctx, patience)
+}
+
+// join attaches the session to cells, and waits a while for that.
+func (s *session) join(ctx context.Context, cells []uint64) {
+	joined := make(chan struct{}, len(cells))
+	s.mu.Lock()
+	for _, cell := range cells {
+		if l := s.link(group.ID(cell)); l.attached() {
+			l.usedAt = time.Now()
+			joined <- struct{}{}
+		} else {
+			s.attach(&route.Operation{Cell: group.ID(cell)}, &wire.Attach{}, func(*link, *wire.Result, error) { joined <- struct{}{} })
+		}
+	}
+	s.unlock()
+	ctx, cancel := awaitingSuccessor(ctx)
 	defer cancel()
 	for range cells {
 		select {

@@ -1,0 +1,63 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/shared/limits"
+)
+
+// ownAtNeighbour has a session of r0-s1, which r0-s0 serves, hold a record.
+func (c *cluster) ownAtNeighbour(key string) (neighbour kestrelv1.OwnershipClient, session string, fence uint64) {
+	neighbour = c.api("r0-s0", auth.Anyone)
+	opened, err := neighbour.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{
+		Name: "meter", Site: "r0-s1", Pool: "pool", TtlMs: uint32(limits.MaximumTTL.Milliseconds()),
+	})
+	require.NoError(c.t, err)
+	acquired, err := neighbour.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: opened.Session, Key: key})
+	require.NoError(c.t, err)
+	return neighbour, opened.Session, acquired.Grant.Fence
+}
+
+func TestASessionThatIsAtANeighbourFindsItsSuccessorAtItsOwnSite(t *testing.T) {
+	for name, drain := range map[string]*kestrelv1.DrainRequest{"close": nil, "drain": {}, "drain to": {To: "meter"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			neighbour, session, fence := c.ownAtNeighbour("east/a")
+			// Without a capacity, it can get the record only as a successor.
+			upgraded := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "meter", Pool: "pool", Failback: true})
+			if drain != nil {
+				events, err := neighbour.Events(c.ctx, &kestrelv1.EventsRequest{Session: session})
+				require.NoError(t, err)
+				drain.Session = session
+				_, err = neighbour.Drain(c.ctx, drain)
+				require.NoError(t, err)
+				for page := (*kestrelv1.EventsResponse)(nil); len(page.GetEvents()) == 0; {
+					page, err = events.Recv()
+					require.NoError(t, err)
+				}
+				_, err = neighbour.Release(c.ctx, &kestrelv1.ReleaseRequest{Session: session, Key: "east/a", Fence: fence, ToPool: true})
+				require.NoError(t, err)
+			} else {
+				_, err := neighbour.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: session})
+				require.NoError(t, err)
+			}
+			require.Equal(t, "east/a", upgraded.awaitPush().Key())
+		})
+	}
+}
+
+func TestASessionClosesAtANeighbourThoughItsOwnNodeIsGone(t *testing.T) {
+	c := newCluster(t)
+	heir := c.open(c.nodes["r0-s0"].addr, client.Controller{Name: "heir", Pool: "pool", Capacity: 10})
+	require.NoError(t, heir.WaitStandby(c.ctx))
+	neighbour, session, _ := c.ownAtNeighbour("east/a")
+	c.nodes["r0-s1"].stop()
+	_, err := neighbour.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: session})
+	require.NoError(t, err)
+	require.Equal(t, "east/a", heir.awaitPush().Key())
+}
