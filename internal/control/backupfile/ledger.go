@@ -39,7 +39,7 @@ type ledger struct {
 type Restore struct {
 	Generation uint32 `yaml:"generation"`
 	ClusterID  string `yaml:"cluster_id"`
-	// Pending is the incarnation of a cluster that has yet to be seen in the generation, or of one in generation 0.
+	// Pending is the incarnation of a cluster that has yet to be seen in the generation.
 	Pending uint64 `yaml:"pending,omitempty"`
 }
 
@@ -54,6 +54,11 @@ func readLedger(path string) (ledger, error) {
 	}
 	if l.Version != ledgerVersion {
 		return l, fmt.Errorf("%s has version %d; this release reads %d", path, l.Version, ledgerVersion)
+	}
+	for i, line := range l.Restores {
+		if line.Generation == 0 && line.Pending != 0 {
+			l.Restores[i] = unrestored(line.ClusterID, line.Pending)
+		}
 	}
 	return l, nil
 }
@@ -88,7 +93,12 @@ func lineOf(generation uint32, summary *kestrelv1.BackupSummary) Restore {
 	if generation > 0 {
 		return Restore{Generation: generation, ClusterID: summary.ClusterId}
 	}
-	return Restore{ClusterID: summary.ClusterId, Pending: summary.Incarnation}
+	return unrestored(summary.ClusterId, summary.Incarnation)
+}
+
+// unrestored is a line of generation 0. It has the incarnation in its ID, since 0.3.0 refuses a ledger with any other field.
+func unrestored(clusterID string, incarnation uint64) Restore {
+	return Restore{ClusterID: fmt.Sprintf("%s/%d", clusterID, incarnation)}
 }
 
 // lockLedger waits a little for another command, which holds the lock for one write.

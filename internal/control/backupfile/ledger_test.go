@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/yamlfile"
 )
 
 func TestALedgerThatARestoredClusterStartsKnowsItsGeneration(t *testing.T) {
@@ -34,4 +35,27 @@ func TestALedgerCoversOnlyTheBackupsThatItCanKnowOf(t *testing.T) {
 	require.NoError(t, NoteBackup(path, 2, again))
 	require.True(t, covers(0, first))
 	require.ErrorIs(t, Claim(path, Restore{Generation: 2, ClusterID: "third"}, false, true), ErrSpent)
+}
+
+func TestABackupLeavesALedgerThatRelease030Reads(t *testing.T) {
+	path := filepath.Join(t.TempDir(), LedgerName)
+	require.NoError(t, NoteBackup(path, 0, &kestrelv1.BackupSummary{ClusterId: "id", Incarnation: 7}))
+	data, err := yamlfile.Read(path)
+	require.NoError(t, err)
+	var old struct {
+		Version  int `yaml:"version"`
+		Restores []struct {
+			Generation uint32 `yaml:"generation"`
+			ClusterID  string `yaml:"cluster_id"`
+		} `yaml:"restores"`
+	}
+	require.NoError(t, yamlfile.Decode(data, &old))
+}
+
+func TestAPendingLineOfGenerationZeroStillCovers(t *testing.T) {
+	path := filepath.Join(t.TempDir(), LedgerName)
+	require.NoError(t, ledger{Version: ledgerVersion, Restores: []Restore{{ClusterID: "id", Pending: 7}}}.write(path))
+	covered, err := Covers(path, 0, &kestrelv1.BackupSummary{ClusterId: "id", Incarnation: 7})
+	require.NoError(t, err)
+	require.True(t, covered)
 }
