@@ -100,7 +100,7 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 	if !atlas.Complete() {
 		return a, failf(route.ErrRefused, "this site does not have every region's map yet")
 	}
-	if err := checkRetired(atlas, file, revive); err != nil {
+	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive)); err != nil {
 		return a, err
 	}
 	if settings := directory.SettingsEntry(file.Settings); !proto.Equal(settings, atlas.Root().Settings) {
@@ -137,8 +137,9 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 				if entry != nil {
 					id = entry.Group
 				}
-				root := a.change(group.Root, "")
-				root.Homes = append(root.Homes, &wire.HomeEntry{Name: site.Name, Group: id, Epoch: directory.FirstEpoch})
+				if err := createHome(atlas.Root(), a.change(group.Root, ""), site.Name, id); err != nil {
+					return a, err
+				}
 			}
 		}
 	}
@@ -154,6 +155,25 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 		}
 	}
 	return a, a.validate()
+}
+
+// checkRevivals refuses a name that the file would not bring back. One that is in service passes, so that the call can be repeated.
+func checkRevivals(atlas directory.Atlas, file *topology.Topology, revive []string) error {
+	for _, name := range revive {
+		if _, listed := file.Region(name); !listed && file.RegionOf(name) == "" {
+			return failf(route.ErrInvalid, "the file has no site or region %q to revive", name)
+		}
+		site, itsRegion := atlas.Site(name)
+		for _, region := range []*wire.RegionEntry{itsRegion, atlas.Region(name)} {
+			if region.GetState() == wire.RegionEntry_RETIRING {
+				return failf(route.ErrRefused, "region %s is being retired: revive it once that is done", region.Name)
+			}
+		}
+		if site.GetState() == wire.SiteEntry_RETIRING {
+			return failf(route.ErrRefused, "site %s is still being retired: keep it with admin drain %[1]s --undo", name)
+		}
+	}
+	return nil
 }
 
 // checkRetired refuses a file that still lists a retired site or region, unless that is to come back.

@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -118,4 +119,27 @@ func TestARetiringRegionBlocksNoNewOne(t *testing.T) {
 	require.NoError(t, err, "without it")
 	_, err = planApply(atlas, fleetOf(0, 3, 3, 4), allAnswer)
 	require.ErrorContains(t, err, "its sites cannot change")
+}
+
+func TestApplyAddsNoHomeThatARestoreMayBring(t *testing.T) {
+	atlas := foundedAtlas()
+	atlas.Root().AwaitsRestore, atlas.Root().Restored = true, 9
+	_, err := planApply(atlas, fleetOf(0, 4, 3, 3), allAnswer)
+	require.ErrorIs(t, err, route.ErrInvalid)
+	_, err = planApply(atlas, fleetOf(time.Millisecond, 3, 3, 3), allAnswer)
+	require.NoError(t, err)
+}
+
+func TestARevivalThatWouldDoNothingIsRefused(t *testing.T) {
+	atlas := foundedAtlas()
+	site, _ := atlas.Site("r0-s2")
+	site.State, atlas.Region("r2").State = wire.SiteEntry_RETIRING, wire.RegionEntry_RETIRING
+	for name, reason := range map[string]string{
+		"r0-s2": "admin drain r0-s2 --undo", "r2": "region r2 is being retired", "r2-s0": "region r2 is being retired", "nosuch": "the file has no",
+	} {
+		_, err := planApply(atlas, allAnswer(), allAnswer, name)
+		require.ErrorContains(t, err, reason, name)
+	}
+	_, err := planApply(atlas, allAnswer(), allAnswer, "r0", "r1-s0")
+	require.NoError(t, err, "a revival may be repeated")
 }

@@ -16,6 +16,16 @@ import (
 // maxCellsPerSite bounds a region's cells, which can never be removed.
 const maxCellsPerSite = 4
 
+// createHome adds an open and empty home to a change of the root's map. Any name may be one that a restore has yet to bring.
+func createHome(root *wire.Map, change *wire.Change, name string, region uint64) error {
+	if root.AwaitsRestore {
+		return failf(route.ErrInvalid, "the cluster awaits its restore, which may bring home %s: "+
+			"finish a restore from a whole backup, or after any other give up the missing homes with admin open-home --unlisted", name)
+	}
+	change.Homes = append(change.Homes, &wire.HomeEntry{Name: name, Group: region, Epoch: directory.FirstEpoch})
+	return nil
+}
+
 // AddHome implements kestrelv1.AdminServer.
 func (s *Server) AddHome(ctx context.Context, request *kestrelv1.AddHomeRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
@@ -32,7 +42,8 @@ func (s *Server) AddHome(ctx context.Context, request *kestrelv1.AddHomeRequest)
 			case err != nil:
 				return nil, err
 			case entry == nil:
-				return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(region), Epoch: directory.FirstEpoch}}}, nil
+				change := &wire.Change{}
+				return change, createHome(root, change, home, uint64(region))
 			case entry.Group != uint64(region):
 				return nil, failf(route.ErrRefused, "home %s exists already, in region %s", home, directory.Region(root, group.ID(entry.Group)).GetName())
 			}

@@ -37,16 +37,15 @@ func (s *Server) addSpace(ctx context.Context, space, region string) (*kestrelv1
 		if len(regions) == 0 {
 			return nil, failf(route.ErrRefused, "region %s is being retired", region)
 		}
-		var homes []*wire.HomeEntry
+		change := &wire.Change{}
 		for number := range uint32(limits.SpaceHomes) {
 			if home := limits.SpaceHome(space, number); directory.Home(root, home) == nil {
-				homes = append(homes, &wire.HomeEntry{Name: home, Group: regions[int(number)%len(regions)], Epoch: directory.FirstEpoch})
+				if err := createHome(root, change, home, regions[int(number)%len(regions)]); err != nil {
+					return nil, err
+				}
 			}
 		}
-		if len(homes) == 0 {
-			return nil, nil
-		}
-		return &wire.Change{Homes: homes}, nil
+		return change, nil
 	})
 	if err != nil {
 		return nil, err

@@ -300,10 +300,32 @@ func TestAFileThatMayLackHomesDoesNotEndTheWaitForThem(t *testing.T) {
 		admin(4, "closed until it is restored", "list", "space.")
 		admin(4, "closed until it is restored", "get", "space.00/key")
 		admin(0, "", "list", "r0-s0/")
+		admin(2, "open-home --unlisted", "admin", "add-space", "space")
+		admin(2, "open-home --unlisted", "admin", "add-home", "other", "r0")
 	}
 	admin(7, "open-home --unlisted", "status", "--check")
 	admin(0, "homes of the old one may be missing", "backup", filepath.Join(t.TempDir(), "meanwhile"))
 	admin(0, "awaits no homes", "admin", "open-home", "--unlisted")
 	admin(0, "", "list", "space.")
 	admin(2, "unknown home", "get", "space.00/key")
+}
+
+func TestNoHomeOpensWhileARestoreWaitsForTheOldLeases(t *testing.T) {
+	t.Parallel()
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2}, ClientTLS: true})
+	o := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
+	admin := func(exit int, text string, args ...string) {
+		t.Helper()
+		o.Expect(exit, text, append(args, "--identity", o.Files.Operator())...)
+	}
+	o.replace()
+	file := save(t, &kestrelv1.BackupSummary{Homes: []*kestrelv1.BackupHome{{Name: "r0-s0"}}}, &kestrelv1.BackupPage{Home: "r0-s0"})
+	restore := []string{"restore", file, "--generation", "1", "--home", "r0-s0"}
+	admin(5, "not done yet", append(restore, "--wait", "1ms")...)
+	admin(4, "leases", "admin", "open-home", "r0-s1")
+	admin(4, "leases", "admin", "open-home", "--unlisted")
+	admin(2, "awaits its restore", "admin", "add-home", "other", "r0")
+	admin(0, "restored", restore...)
+	admin(0, "is open", "admin", "open-home", "r0-s1")
+	admin(0, "home other is in", "admin", "add-home", "other", "r0")
 }

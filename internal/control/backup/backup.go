@@ -43,7 +43,8 @@ type Keeper struct {
 
 	// vigils holds a *vigil for each cell and set of silent sites.
 	vigils sync.Map
-	// restoresBegan holds, by cluster ID, the time at which this node first began to restore a backup of that cluster.
+	// restoresBegan holds the time at which this node first knew that a restore had begun: by the ID of the backup's
+	// cluster if it runs the restore, and by the backup if it only sees it in the root's map.
 	restoresBegan sync.Map
 }
 

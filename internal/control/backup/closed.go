@@ -142,29 +142,44 @@ func (k *Keeper) OpenHome(ctx context.Context, name string) error {
 // GiveUpUnlisted ends a new cluster's wait for a file that lists all the old one's homes.
 func (k *Keeper) GiveUpUnlisted(ctx context.Context) error {
 	return k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
-		switch {
-		case !root.AwaitsRestore:
+		if !root.AwaitsRestore {
 			return nil, nil
-		case root.Restored == 0:
-			return nil, errUnrestored
 		}
-		return &wire.Change{Restored: root.Restored}, nil
+		s, err := k.survey(ctx, true)
+		if err != nil {
+			return nil, err
+		}
+		return &wire.Change{Restored: root.Restored}, k.checkOpening(s, root)
 	})
 }
 
+// checkOpening refuses to open a new cluster's homes before its restore has begun, or while the old cluster's leases may run.
+// They have run out if any home has been filled or opened.
+func (k *Keeper) checkOpening(s *survey, root *wire.Map) error {
+	filled := func(_ string, h holder) bool { return h.state.GetSource() >= givenUp }
+	switch {
+	case root.AwaitsRestore && root.Restored == 0 || root.FenceFloor == 0:
+		return errUnrestored
+	case root.AwaitsRestore && len(s.homes(filled)) == 0 && k.tooEarly(root.Restored):
+		return refusef("the old cluster's leases may not have run out: ask this node again in %v", goneAfter)
+	}
+	return nil
+}
+
 func (k *Keeper) openClosed(ctx context.Context, s *survey, name string) error {
-	switch h, root := s.holders[name], s.atlas.Root(); {
+	h, root := s.holders[name], s.atlas.Root()
+	switch {
 	case h.state == nil || !s.answers(h.cell):
 		return refusef("no cell answers for home %s", name)
 	case !h.state.Restoring:
 		return nil
 	case !awaited(h.state):
 		return refusef("home %s is half restored: finish that instead", name)
-	case root.AwaitsRestore && root.Restored == 0 || root.FenceFloor == 0:
-		return errUnrestored
-	default:
-		return k.openEmpty(ctx, name, h, root.FenceFloor)
 	}
+	if err := k.checkOpening(s, root); err != nil {
+		return err
+	}
+	return k.openEmpty(ctx, name, h, root.FenceFloor)
 }
 
 func (k *Keeper) openEmpty(ctx context.Context, name string, h holder, floor uint64) error {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/overview"
@@ -63,8 +65,10 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 		intake.Opened, intake.Closed = sortOthers(s, request)
 		return intake, k.checkRooms(ctx, s, request, intake.Floor)
 	}
-	began, _ := k.restoresBegan.LoadOrStore(request.Summary.ClusterId, time.Now())
-	err = k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) { return planRestore(regions, root, request) })
+	// A new cluster goes on awaiting its restore, and so opens no other home, until the old leases have run out.
+	step, early := proto.CloneOf(request), k.tooEarly(request.Summary.ClusterId)
+	step.More = step.More || early
+	err = k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) { return planRestore(regions, root, step) })
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +84,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if intake.Waiting, err = k.raiseFences(ctx, s, intake.Floor, wanted); err != nil || intake.Waiting != "" {
 		return intake, err
 	}
-	// The old cluster may have run until just before, and its owners may not hear from this one.
-	if time.Since(began.(time.Time)) < goneAfter {
+	if early {
 		intake.Waiting = fmt.Sprintf("waiting %v for the old cluster's leases to run out", goneAfter)
 		return intake, nil
 	}
@@ -94,6 +97,13 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	opened, closed := sortOthers(s, request)
 	intake.Opened, intake.Closed = opened, append(intake.Closed, closed...)
 	return intake, each(opened, func(_ int, name string) error { return k.openEmpty(ctx, name, s.holders[name], intake.Floor) })
+}
+
+// tooEarly reports whether the old cluster's leases may still run. It may have served until just before the first call,
+// and its owners may not hear from this one.
+func (k *Keeper) tooEarly(restore any) bool {
+	began, _ := k.restoresBegan.LoadOrStore(restore, time.Now())
+	return time.Since(began.(time.Time)) < goneAfter
 }
 
 // awaitIncarnation waits for a new cluster to draw what a ledger knows it by. A line without that could not be resumed.
