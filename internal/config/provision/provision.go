@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/config"
@@ -28,6 +27,7 @@ import (
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
+	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -72,11 +72,11 @@ type Options struct {
 
 // Init creates a new cluster's files. It refuses a directory that already has an authority or sites.
 func (d Dir) Init(fleet *topology.Topology, options Options) error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := durable.MkdirAll(string(d)); err != nil {
 		return err
 	}
 	// Sites that are left from another authority would pass for this cluster's.
-	if err := os.Mkdir(d.Site(""), 0o700); err != nil {
+	if err := durable.Mkdir(d.Site("")); err != nil {
 		return err
 	}
 	authority, err := pki.NewAuthority(d.Authority(), fleet.Cluster, newClusterID())
@@ -119,11 +119,14 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (formerOp
 
 // setAside keeps a cluster's files. The founding maps go first, so that what is left is no cluster.
 func (d Dir) setAside(former string) error {
-	if err := os.MkdirAll(former, 0o700); err != nil {
+	if err := durable.MkdirAll(former); err != nil {
 		return err
 	}
 	for _, path := range []string{d.founding(), d.Site("")} {
 		if err := os.Rename(path, filepath.Join(former, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := errors.Join(durable.Sync(former), durable.Sync(string(d))); err != nil {
 			return err
 		}
 	}
@@ -137,12 +140,12 @@ func (d Dir) copyOperator(former Dir) error {
 		// The operator has moved that identity away, so no revocation reaches it.
 		return nil
 	}
-	err = errors.Join(err, os.MkdirAll(former.Operator(), 0o700))
+	err = errors.Join(err, durable.MkdirAll(former.Operator()))
 	for _, file := range files {
 		if err == nil && !file.IsDir() {
 			var content []byte
 			if content, err = os.ReadFile(filepath.Join(d.Operator(), file.Name())); err == nil {
-				err = os.WriteFile(filepath.Join(former.Operator(), file.Name()), content, 0o600)
+				err = durable.WriteFile(filepath.Join(former.Operator(), file.Name()), content, 0o600)
 			}
 		}
 	}
@@ -192,7 +195,7 @@ func (d Dir) update(fleet *topology.Topology, options Options) (added []string, 
 		return nil, err
 	}
 	defer lock.Close()
-	if err := errors.Join(d.writeTopology(fleet), os.MkdirAll(d.Site(""), 0o700)); err != nil {
+	if err := errors.Join(d.writeTopology(fleet), durable.MkdirAll(d.Site(""))); err != nil {
 		return nil, err
 	}
 	var group errgroup.Group
@@ -221,7 +224,7 @@ func (d Dir) writeTopology(fleet *topology.Topology) error {
 			return nil
 		}
 	}
-	return renameio.WriteFile(d.Topology(), data, 0o644)
+	return durable.WriteFile(d.Topology(), data, 0o644)
 }
 
 func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Options) error {
@@ -250,7 +253,7 @@ func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Optio
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(d.Config(site.Name), data, 0o644)
+	return durable.WriteFile(d.Config(site.Name), data, 0o644)
 }
 
 func clientHosts(site topology.Site) []string {
@@ -273,21 +276,28 @@ func (d Dir) share(path string) error {
 	if err != nil {
 		return err
 	}
+	// The operator may have written the file, just now.
+	if err := errors.Join(durable.Sync(source), durable.Sync(filepath.Dir(source))); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(parallelSites)
 	for _, site := range sites {
-		if !site.IsDir() {
-			continue
-		}
-		target := filepath.Join(d.Site(site.Name()), filepath.Base(path))
-		temporary := target + "." + rand.Text()
-		if err := os.Link(source, temporary); err != nil {
-			return err
-		}
-		err := os.Rename(temporary, target)
-		// Renaming onto another link to the same file leaves both names.
-		os.Remove(temporary)
-		if err != nil {
-			return err
+		if site.IsDir() {
+			group.Go(func() error { return link(source, filepath.Join(d.Site(site.Name()), filepath.Base(path))) })
 		}
 	}
-	return nil
+	return group.Wait()
+}
+
+// link replaces target with a hard link to source.
+func link(source, target string) error {
+	temporary := target + "." + rand.Text()
+	if err := os.Link(source, temporary); err != nil {
+		return err
+	}
+	err := os.Rename(temporary, target)
+	// Renaming onto another link to the same file leaves both names.
+	os.Remove(temporary)
+	return errors.Join(err, durable.Sync(filepath.Dir(target)))
 }

@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -64,7 +64,7 @@ func Write(path string, receive func() (*kestrelv1.BackupFrame, error)) error {
 	if err := publish(file, path); err != nil {
 		return err
 	}
-	return wal.Sync(filepath.Dir(path))
+	return durable.Sync(filepath.Dir(path))
 }
 
 // publish names a file unless the name is taken, as by a backup that began later and ended first.

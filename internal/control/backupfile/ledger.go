@@ -15,7 +15,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/yamlfile"
 	"example.com/kestrel/internal/disk/datadir"
-	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/durable"
 )
 
 // LedgerName is the ledger's file, by default beside the backups.
@@ -68,10 +68,7 @@ func (l ledger) write(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, data, 0o644); err != nil {
-		return err
-	}
-	return wal.Sync(filepath.Dir(path))
+	return durable.WriteFile(path, data, 0o644)
 }
 
 func (l ledger) highest() (highest Restore) {

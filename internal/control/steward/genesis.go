@@ -16,7 +16,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/store"
-	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -64,7 +64,7 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 		return err
 	}
 	for live := true; live; _, live = pause(ctx, lastFounderPause, nil) {
-		if err := wal.Sync(dataDir); !store.IsFull(err) {
+		if err := durable.Sync(dataDir); !store.IsFull(err) {
 			return err
 		}
 	}

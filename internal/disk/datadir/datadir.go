@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"example.com/kestrel/internal/shared/durable"
 )
 
 // Genesis names the empty file that allows a node to found its first groups. The node removes it
@@ -54,7 +56,7 @@ func create(dir string) error {
 	if _, err := os.Stat(dir); err == nil {
 		return nil
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil || os.Geteuid() != 0 {
+	if err := durable.MkdirAll(dir); err != nil || os.Geteuid() != 0 {
 		return err
 	}
 	parent, err := os.Stat(filepath.Dir(filepath.Clean(dir)))
@@ -87,5 +89,5 @@ func Format(dir string) error {
 	if err := os.WriteFile(filepath.Join(dir, Genesis), nil, 0o600); err != nil {
 		return err
 	}
-	return handle.Sync()
+	return durable.Sync(dir)
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/durable"
 )
 
 const stampFile = "cluster.json"
@@ -117,5 +117,5 @@ func (s Stamp) Write(dir string) error {
 			return err
 		}
 	}
-	return wal.Sync(dir)
+	return durable.Sync(dir)
 }

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -22,14 +20,14 @@ var (
 	ErrForeign = errors.New("the maps are another cluster's")
 )
 
-// Write replaces a file of maps atomically.
+// Write replaces a file of maps atomically and durably.
 func Write(path, clusterID string, maps ...*wire.Map) error {
 	saved := &wire.SavedMaps{Format: fileFormat, ClusterId: clusterID}
 	for _, m := range maps {
 		saved.Maps = append(saved.Maps, wire.Encode(m))
 	}
 	saved.Checksum = checksum(saved)
-	return renameio.WriteFile(path, wire.Encode(saved), 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(path, wire.Encode(saved), 0o644)
 }
 
 // Read returns a cluster's maps, and whether the file names that cluster. Those of 0.3.0 name none.

@@ -28,6 +28,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"example.com/kestrel/internal/shared/durable"
 )
 
 const (
@@ -309,7 +311,7 @@ func (l *Log) startSegment() (err error) {
 	return l.syncDir()
 }
 
-func (l *Log) syncDir() error { return l.whenRoom(func() error { return Sync(l.dir) }) }
+func (l *Log) syncDir() error { return l.whenRoom(func() error { return durable.Sync(l.dir) }) }
 
 // Idle is how long ago the log last needed another file.
 func (l *Log) Idle() time.Duration { return time.Since(*l.startedAt.Load()) }
@@ -366,15 +368,6 @@ func (l *Log) Close() error {
 		return nil
 	}
 	return l.file.Close()
-}
-
-// Sync makes a file, or the entries of a directory, durable.
-func Sync(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 func wholeBlocks(bytes int) int { return (bytes + blockBytes - 1) / blockBytes * blockBytes }

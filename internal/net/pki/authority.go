@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/shared/durable"
 )
 
 // DefaultLifetime is how long a certificate lasts unless its issuer chooses otherwise.
@@ -49,7 +50,7 @@ type Authority struct {
 
 // NewAuthority creates an authority in dir, which must not exist.
 func NewAuthority(dir, cluster, clusterID string) (*Authority, error) {
-	if err := os.Mkdir(dir, 0o700); err != nil {
+	if err := durable.Mkdir(dir); err != nil {
 		return nil, err
 	}
 	cert, key, err := sign(nil, authorityTemplate(pkix.Name{Organization: []string{"Kestrel"}, CommonName: cluster, SerialNumber: clusterID}))
@@ -57,7 +58,7 @@ func NewAuthority(dir, cluster, clusterID string) (*Authority, error) {
 		return nil, err
 	}
 	if err := errors.Join(
-		os.Mkdir(filepath.Join(dir, issuedDir), 0o700),
+		durable.Mkdir(filepath.Join(dir, issuedDir)),
 		writeKey(filepath.Join(dir, authorityKeyFile), key),
 		writeCertificates(filepath.Join(dir, CAFile), cert),
 	); err != nil {
@@ -158,7 +159,7 @@ func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime
 	if err := writeCertificates(filepath.Join(a.dir, issuedDir, Serial(cert)+".crt"), cert); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	return cert, errors.Join(

@@ -3,12 +3,13 @@ package pki
 import (
 	"crypto/ecdsa"
 	"crypto/x509"
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"example.com/kestrel/internal/shared/durable"
 )
 
 const publicMode, privateMode = 0o644, 0o600
@@ -27,15 +28,7 @@ func writeFile(path string, data []byte, mode fs.FileMode) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.Sync(filepath.Dir(path))
 }
 
 func writeCertificates(path string, certs ...*x509.Certificate) error {

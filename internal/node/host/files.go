@@ -11,7 +11,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/store"
-	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/durable"
 )
 
 const (
@@ -55,7 +55,7 @@ func (h *Host) rename(id group.ID, path string) error {
 	if err := os.Rename(h.replicaDir(id), path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return wal.Sync(filepath.Dir(path))
+	return durable.Sync(filepath.Dir(path))
 }
 
 func (h *Host) renameWhenRoom(id group.ID, path string) error {

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/internal/core/replica"
-	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/durable"
 )
 
 // Formats are in names, so they cannot be half written, and a release finds a newer one before it has
@@ -49,5 +49,5 @@ func (h *Host) declareFormat() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), wal.Sync(h.DataDir))
+	return errors.Join(file.Close(), durable.Sync(h.DataDir))
 }

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (h *Host) writeTombstone(id group.ID, tombstone *wire.Tombstone) error {
 	}
 	encoded := wire.Encode(&wire.Tombstone{Term: tombstone.Term, Index: tombstone.Index, Checksum: tombstoneChecksum(tombstone)})
 	path := fmt.Sprintf("%s%s-%x", h.replicaDir(id), tombstoneSuffix, encoded)
-	if err := errors.Join(os.WriteFile(path, nil, 0o600), wal.Sync(filepath.Dir(path))); err != nil {
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), durable.Sync(filepath.Dir(path))); err != nil {
 		return err
 	}
 	return h.removeTombstones(id, path)

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"example.com/kestrel/internal/core/search/gossip"
-	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
@@ -31,7 +31,7 @@ type RollFile struct {
 // OpenRoll reminds the service, before Run, of the hosts of its last run.
 func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 	f, roll := &RollFile{service: s, path: filepath.Join(dataDir, "search-roll"), log: log}, &searchwire.Roll{}
-	s.changes = &changeFile{path: filepath.Join(dataDir, "search-changes"), flush: wal.Sync}
+	s.changes = &changeFile{path: filepath.Join(dataDir, "search-changes"), flush: durable.Sync}
 	rollErr, changesErr := readFile(f.path, roll), readFile(s.changes.path, &s.changes.all)
 	if rollErr != nil {
 		roll = nil
