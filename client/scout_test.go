@@ -197,6 +197,28 @@ func TestASessionWhoseWritesDoNotReachItsNodeSaysSo(t *testing.T) {
 	}
 }
 
+func TestBlipsHideAStallOnlyUntilAFailoverIsDue(t *testing.T) {
+	for ttl, due := range map[time.Duration]time.Duration{0: 8 * time.Second, 5 * time.Second: 6 * time.Second, 7 * time.Second: 4 * time.Second} {
+		for _, holed := range []bool{false, true} {
+			playThrough(t, client.Controller{TTL: ttl}, []string{"a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+				conn, err := dial(ctx, addr)
+				if holed {
+					conn = &cloggedConn{Conn: conn}
+				}
+				return conn, err
+			}, func(s *scene) {
+				putAsync(s.inherit(), strings.Repeat("x", 4<<10))
+				for passed := 2 * time.Second; passed < limits.RequestTimeout; passed += 2 * time.Second {
+					s.a.hangFor(time.Second)
+					s.a.locked(func() {
+						s.holds(s.a.stalled == (holed && passed >= due), "with a TTL of %v, stalled is %v after %v", ttl, s.a.stalled, passed)
+					})
+				}
+			})
+		}
+	}
+}
+
 // cloggedConn passes nothing on from its first large packet.
 type cloggedConn struct {
 	net.Conn

@@ -13,8 +13,10 @@ const (
 	// node, and gives that stallPatience to say so.
 	stallProbeAfter = time.Second
 	stallPatience   = 2400 * time.Millisecond
-	// A cell keeps a stalled session for unprovenFor, or for its TTL.
+	// A cell keeps a stalled session for unprovenFor, or for its TTL. With a long TTL it may do so for the longest.
 	unprovenFor = 3500 * time.Millisecond
+	// A blip of a second may delay the news of a stall by blipsDelay, until TCP sends it again.
+	blipsDelay = 1400 * time.Millisecond
 	// So many links in a row that end before events which were sent have come show a stall, as no probe could.
 	mostBrokenLinks = 3
 	// A stall is forgotten once the session has gone so long with no request to make.
@@ -30,6 +32,8 @@ type stall struct {
 	// quietSince is when an answer last came or none was awaited, and busyAt when one last was.
 	quietSince, busyAt time.Time
 	probing            bool
+	// missed says that the last probe was not answered, while the node was late with renewals too.
+	missed bool
 	// stalled lasts until requests are known to arrive, on whichever node. The session tries one other for it.
 	stalled, moved bool
 	brokenLinks    int
@@ -53,9 +57,26 @@ func (s *Session) watchStall(l *link) (leave bool) {
 		st.probing = true
 		go s.probeStall(l, s.owesProof())
 	}
+	// Blips and loss may make every probe's time a bad one, so a node that is heard has that excuse only until a failover is due.
+	if st.missed && l.unanswered <= 1 && !st.hasTime(keptFor(s.controller.TTL)+blipsDelay) {
+		st.stalled = true
+	}
 	leave = st.stalled && !st.moved
 	st.moved = st.stalled
 	return leave
+}
+
+// hasTime reports whether a failover could wait for another probe, and then for as long as a cell keeps the session.
+func (st *stall) hasTime(kept time.Duration) bool {
+	return time.Since(st.quietSince)+stallPatience+kept < limits.RequestTimeout
+}
+
+// keptFor is the most time for which a cell keeps a stalled session.
+func keptFor(ttl time.Duration) time.Duration {
+	if ttl > limits.LongTTL {
+		return limits.MaximumTTL
+	}
+	return max(ttl, unprovenFor)
 }
 
 // owesProof reports whether the stall must last until a large packet has crossed both ways. A session that has lost everything
@@ -67,7 +88,7 @@ func (s *Session) owesProof() bool {
 // resumeStall gives a new link's requests their time to be answered.
 func (s *Session) resumeStall() {
 	st := &s.stall
-	if st.quietSince = time.Now(); s.awaitsSentEvents() {
+	if st.quietSince, st.missed = time.Now(), false; s.awaitsSentEvents() {
 		st.brokenLinks++
 		st.stalled = st.stalled || st.brokenLinks >= mostBrokenLinks
 	}
@@ -106,11 +127,14 @@ func (s *Session) probeStall(l *link, large bool) {
 	switch {
 	case l.life.Err() != nil || st.quietSince.After(began) || !answered && !timedOut:
 	case !timedOut:
-		st.stalled, st.brokenLinks, st.quietSince = false, 0, time.Now()
-	case flows && time.Since(st.quietSince)+stallPatience+max(s.controller.TTL, unprovenFor) < limits.RequestTimeout:
+		st.stalled, st.missed, st.brokenLinks, st.quietSince = false, false, 0, time.Now()
+	case flows && st.hasTime(max(s.controller.TTL, unprovenFor)):
 		// The probe is behind a large message on a narrow link, and there is time for another before a failover is due.
+		st.missed = false
 	case l.unanswered <= 1 && l.stumbledAt.Before(began):
-		// A node that was late with the renewals too is only slow.
 		st.stalled = true
+	default:
+		// A node that was late with the renewals too may be only slow.
+		st.missed = true
 	}
 }

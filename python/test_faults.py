@@ -142,10 +142,35 @@ class FaultTest(ClusterCase):
         for pause, stalled in (0, True), (4, False):
             with mock.patch("kestrel.stall.time") as clock:
                 clock.monotonic.return_value = 100
-                stall = Stall(self.client.transport, "token")
+                stall = Stall(self.client.transport, "token", 1.7)
                 clock.monotonic.return_value += pause
                 stall.miss_events(silence)
                 self.assertEqual(stall.check(), stalled)
+
+    def test_late_renewals_hide_a_stall_only_until_a_failover_is_due(self) -> None:
+        silence = kestrel.Unknown("no answer")
+        silence.__cause__ = TimeoutError()
+        for ttl, due in (1.7, 7), (5, 6), (7, 4), (10, 4):
+            for deaf in False, True:
+                with self.subTest(ttl=ttl, deaf=deaf), mock.patch("kestrel.stall.time") as clock:
+                    clock.monotonic.return_value = 100
+                    transport = mock.Mock()
+                    transport.connect.side_effect = silence
+                    transport.writes.waiting.return_value = None if deaf else mock.Mock(since=100, size=4096)
+                    stall, shown = Stall(transport, "token", ttl), []
+                    for second in range(1, 15):
+                        clock.monotonic.return_value = 100 + second
+                        stall.stumble()
+                        if deaf and second % 4 == 0:
+                            stall.miss_events(silence)
+                        stall.renewed()
+                        stall.check()
+                        if stall._probe:
+                            stall._probe.join()
+                        shown += [second] if stall.check() else []
+                    # A probe takes no time by this clock, and a stream's silence shows after 4 s.
+                    first = due if deaf or ttl <= 5 else 1
+                    self.assertEqual(shown, list(range(first, 15)))
 
     def test_a_write_whose_connection_is_closed_applies_once(self) -> None:
         lease = self.session("owner", self.proxy.client).acquire(self.key)
@@ -159,7 +184,7 @@ class FaultTest(ClusterCase):
 
     def test_a_write_that_is_only_slow_is_no_stall(self) -> None:
         session = self.session("owner", self.proxy.client)
-        lease, stall = session.acquire(self.key), Stall(self.proxy.client.transport, session._token)
+        lease, stall = session.acquire(self.key), Stall(self.proxy.client.transport, session._token, 1.7)
         self.proxy.held_answers.add(b"Batch")
         writing = self.threads.submit(lease.put, bytes(4096))
         probes: set[object] = {None}

@@ -57,11 +57,11 @@ class Session:
         # Where each moving home's leases wait for its next cell. No cell knows of it, so nothing extends it.
         self._moving: dict[str, Attachment] = {}
         self._sequence = 0
-        self._stall = Stall(self._transport, self._token)
         opened = self._call("OpenSession", **self._description)
         self._description |= {"site": opened["site"], "ttl_ms": opened["ttl_ms"]}
         self._ttl: float = opened["ttl_ms"] / 1000
         self._renewal_period: float = opened["renewal_period_ms"] / 1000
+        self._stall = Stall(self._transport, self._token, self._ttl)
         for loop in self._renew, self._read_events:
             threading.Thread(target=loop, daemon=True).start()
 

@@ -17,6 +17,11 @@ from .transport import SILENCE_SECONDS, Message, Transport, call_on, unanswered
 # After so long without an answer to a write or an acquire, a probe asks whether it could even cross.
 _PROBE_AFTER_SECONDS = 1.0
 _PATIENCE_SECONDS = 2.4
+# A failover has 15 s. A cell keeps a stalled session for 3.5 s or its TTL, or for 10 s if that is long.
+_FAILOVER_SECONDS = 15.0
+_LEAST_KEPT_SECONDS, _LONG_TTL_SECONDS, _MOST_KEPT_SECONDS = 3.5, 5.0, 10.0
+# Blips may delay both a probe and the news of its end.
+_SPARE_SECONDS = 2 * _PATIENCE_SECONDS
 # A probe is as large as the write, or larger than any packet.
 _MOST_PROBE_BYTES = 16 << 10
 # The answer to an acquire may be large, so its probe is sent back. No ordinary packet holds this.
@@ -26,13 +31,19 @@ _ECHO = b64encode(bytes(2 << 10)).decode()
 class Stall:
     """One session's judgement, which its renewing thread asks for."""
 
-    def __init__(self, transport: Transport, token: str) -> None:
+    def __init__(self, transport: Transport, token: str, ttl: float) -> None:
         self._transport, self._token = transport, token
+        kept = _MOST_KEPT_SECONDS if ttl > _LONG_TTL_SECONDS else max(ttl, _LEAST_KEPT_SECONDS)
+        # Late renewals excuse a wait only for so long, since blips and loss may make some late for ever.
+        self._excused_for = _FAILOVER_SECONDS - kept - _SPARE_SECONDS
         self._probe: threading.Thread | None = None
         self._stumbled = self._probed = 0.0
         # When the last probe began, if it showed a stall.
         self._shown: float | None = None
         self._deaf = False
+        # When the last probe began, if it had no answer, and when the events fell silent.
+        self._missed: float | None = None
+        self._unheard = math.inf
         self._renewed = time.monotonic()
         # When each unanswered acquire began.
         self._acquires: dict[object, float] = {}
@@ -47,7 +58,7 @@ class Stall:
             del self._acquires[call]
 
     def stumble(self) -> None:
-        """Note a failed renewal. A node that answers those no better than the writes is only slow."""
+        """Note a failed renewal. A node that answers those no better than the writes may be only slow."""
         self._stumbled = time.monotonic()
 
     def renewed(self) -> None:
@@ -63,11 +74,14 @@ class Stall:
     def miss_events(self, error: Error) -> None:
         """Note why the stream of events has ended. Its heartbeats wait behind a grant that cannot cross."""
         self._note_silence()
-        if isinstance(error.__cause__, TimeoutError) and self._stumbled < time.monotonic() - SILENCE_SECONDS:
-            self._deaf = True
+        if isinstance(error.__cause__, TimeoutError):
+            began = time.monotonic() - SILENCE_SECONDS
+            self._unheard = min(self._unheard, began)
+            if self._stumbled < began:
+                self._deaf = True
 
     def hear_events(self) -> None:
-        self._deaf = False
+        self._unheard, self._deaf = math.inf, False
 
     def check(self) -> bool:
         """Return whether the session is stalled, and start a probe if one is due."""
@@ -79,6 +93,11 @@ class Stall:
             terms = writes.size if writes else 0, now - acquired >= _PROBE_AFTER_SECONDS
             self._probe = threading.Thread(target=self._ask, args=terms, daemon=True)
             self._probe.start()
+        if now - self._renewed <= _PROBE_AFTER_SECONDS:
+            if now - since >= self._excused_for and (missed := self._missed) is not None:
+                self._shown = missed
+            if now - self._unheard >= self._excused_for:
+                self._deaf = True
         return self._deaf or (shown := self._shown) is not None and shown >= since
 
     def _ask(self, size: int, echo: bool) -> None:
@@ -93,7 +112,8 @@ class Stall:
                 # A connection that fails at once has as long to recover as one that hangs.
                 time.sleep(max(0.0, began + _PATIENCE_SECONDS - time.monotonic()))
                 self._note_silence()
+                self._missed = began
                 if self._stumbled < began:
                     self._shown = began
                 return
-        self._shown = None
+        self._missed = self._shown = None

@@ -13,7 +13,7 @@ const Never = time.Duration(1<<63 - 1)
 const longAgo = -Never / 2
 
 // LongTTL is the longest that leaves room, within the bound on a failover, to start it all over again.
-const LongTTL = 5 * time.Second
+const LongTTL = limits.LongTTL
 
 // The protocol's durations. TestTimings holds the inequalities between them.
 const (

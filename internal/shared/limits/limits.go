@@ -30,6 +30,9 @@ const (
 	RequestTimeout = 14 * time.Second
 )
 
+// LongTTL is the longest for which a cell lets a session that is cut off have just its TTL, and not the most that any can have.
+const LongTTL = 5 * time.Second
+
 // MostHold is how much sooner than its TTL a session's records may start on their way to its heirs.
 const MostHold = 300 * time.Millisecond
 
