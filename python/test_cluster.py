@@ -55,6 +55,15 @@ class ClusterTest(ClusterCase):
         self.assertEqual(second.value, b"handed on")
         self.assertGreater(second.fence, first.fence)
 
+    def test_a_handed_record_goes_back_to_its_own_pool(self) -> None:
+        owner = self.session("owner", pool=self.id() + "-own")
+        self.session("bystander", pool=self.id() + "-other").acquire(self.key + "2")
+        lease = owner.acquire(self.key)
+        owner._call("Release", key=self.key, fence=lease.fence, to="bystander")
+        self.eventually(lambda: not self.client.get(self.key).owner)
+        record = self.client.transport.call("Ownership/Get", {"key": self.key})["record"]
+        self.assertEqual(record["pool"], self.id() + "-own")
+
     def test_a_lease_is_renewed_until_it_is_revoked(self) -> None:
         lease = self.session("first").acquire(self.key)
         deadline = lease._attachment.deadline

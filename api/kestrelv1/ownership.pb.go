@@ -1803,7 +1803,10 @@ type ReleaseRequest struct {
 	Unseen bool `protobuf:"varint,9,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	// With `to_pool`: a record that was recalled for a request that has been withdrawn goes to its
 	// pool too. Without this it is granted to its owner again.
-	NoReturn      bool `protobuf:"varint,13,opt,name=no_return,json=noReturn,proto3" json:"no_return,omitempty"`
+	NoReturn bool `protobuf:"varint,13,opt,name=no_return,json=noReturn,proto3" json:"no_return,omitempty"`
+	// With `to_pool`: this lease came unasked, and the controller has no use for it. Unless some of its
+	// bundle has been written, it goes to the pool that it had before, and not to the session's.
+	Declined      bool `protobuf:"varint,14,opt,name=declined,proto3" json:"declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1904,6 +1907,13 @@ func (x *ReleaseRequest) GetUnseen() bool {
 func (x *ReleaseRequest) GetNoReturn() bool {
 	if x != nil {
 		return x.NoReturn
+	}
+	return false
+}
+
+func (x *ReleaseRequest) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
 	}
 	return false
 }
@@ -4031,7 +4041,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x18\n" +
 	"\arenewal\x18\x04 \x01(\x04R\arenewal\"$\n" +
 	"\x0eCancelResponse\x12\x12\n" +
-	"\x04late\x18\x01 \x01(\bR\x04late\"\x8a\x02\n" +
+	"\x04late\x18\x01 \x01(\bR\x04late\"\xa6\x02\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -4043,7 +4053,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12#\n" +
 	"\rbundle_fences\x18\b \x03(\x04R\fbundleFences\x12\x16\n" +
 	"\x06unseen\x18\t \x01(\bR\x06unseen\x12\x1b\n" +
-	"\tno_return\x18\r \x01(\bR\bnoReturn\"\x11\n" +
+	"\tno_return\x18\r \x01(\bR\bnoReturn\x12\x1a\n" +
+	"\bdeclined\x18\x0e \x01(\bR\bdeclined\"\x11\n" +
 	"\x0fReleaseResponse\"9\n" +
 	"\x15PrepareHandoffRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +

@@ -142,9 +142,9 @@ func (h *holder) notify(event client.Event) {
 	}
 }
 
-// decline passes a record on to its pool, which [client.Lease.Release] would take it out of. It tries until the lease is over.
+// decline passes a record on to the pool that it came from, which [client.Lease.Release] would take it out of. It tries until the lease is over.
 func (h *holder) decline(lease *client.Lease) {
-	request := &kestrelv1.ReleaseRequest{Key: lease.Key(), Fence: uint64(lease.Fence()), ToPool: true}
+	request := &kestrelv1.ReleaseRequest{Key: lease.Key(), Fence: uint64(lease.Fence()), ToPool: true, Declined: true}
 	for !lease.Deadline().IsZero() {
 		ctx, cancel := context.WithTimeout(context.Background(), declinePeriod)
 		_, _ = kestrelv1.NewOwnershipClient(h.Conn()).Release(ctx, request)

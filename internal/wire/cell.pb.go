@@ -1316,6 +1316,7 @@ type Release struct {
 	// As in the API.
 	Unseen   bool `protobuf:"varint,6,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	NoReturn bool `protobuf:"varint,13,opt,name=no_return,json=noReturn,proto3" json:"no_return,omitempty"`
+	Declined bool `protobuf:"varint,14,opt,name=declined,proto3" json:"declined,omitempty"`
 	// The caller's certificate does not cover the key, so only the owner's own session may give it up.
 	OwnerOnly     bool `protobuf:"varint,12,opt,name=owner_only,json=ownerOnly,proto3" json:"owner_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1397,6 +1398,13 @@ func (x *Release) GetUnseen() bool {
 func (x *Release) GetNoReturn() bool {
 	if x != nil {
 		return x.NoReturn
+	}
+	return false
+}
+
+func (x *Release) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
 	}
 	return false
 }
@@ -4254,7 +4262,9 @@ type SavedRecord struct {
 	// The session from which an operator has revoked the record, until its next lease.
 	TakenFrom uint64 `protobuf:"fixed64,33,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
 	// The lease came by a handoff to its owner's name.
-	Addressed     bool `protobuf:"varint,34,opt,name=addressed,proto3" json:"addressed,omitempty"`
+	Addressed bool `protobuf:"varint,34,opt,name=addressed,proto3" json:"addressed,omitempty"`
+	// The pool out of which the lease took the record, if it was pushed and has not been written.
+	FormerPool    *string `protobuf:"bytes,35,opt,name=former_pool,json=formerPool,proto3,oneof" json:"former_pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4511,6 +4521,13 @@ func (x *SavedRecord) GetAddressed() bool {
 		return x.Addressed
 	}
 	return false
+}
+
+func (x *SavedRecord) GetFormerPool() string {
+	if x != nil && x.FormerPool != nil {
+		return *x.FormerPool
+	}
+	return ""
 }
 
 // Before is what a grant overwrote of a record.
@@ -5650,7 +5667,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x04R\x04date\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\xd3\x01\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\xef\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
@@ -5658,7 +5675,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\ato_pool\x18\x04 \x01(\bR\x06toPool\x12#\n" +
 	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\x12\x16\n" +
 	"\x06unseen\x18\x06 \x01(\bR\x06unseen\x12\x1b\n" +
-	"\tno_return\x18\r \x01(\bR\bnoReturn\x12\x1d\n" +
+	"\tno_return\x18\r \x01(\bR\bnoReturn\x12\x1a\n" +
+	"\bdeclined\x18\x0e \x01(\bR\bdeclined\x12\x1d\n" +
 	"\n" +
 	"owner_only\x18\f \x01(\bR\townerOnly\"\xd9\x01\n" +
 	"\x06Attach\x128\n" +
@@ -5985,7 +6003,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\xbb\a\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\xf1\a\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -6026,8 +6044,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\twithdrawn\x18\x1e \x01(\bR\twithdrawn\x12\x1d\n" +
 	"\n" +
 	"taken_from\x18! \x01(\x06R\ttakenFrom\x12\x1c\n" +
-	"\taddressed\x18\" \x01(\bR\taddressedB\x0e\n" +
-	"\f_value_bytes\"\x87\x01\n" +
+	"\taddressed\x18\" \x01(\bR\taddressed\x12$\n" +
+	"\vformer_pool\x18# \x01(\tH\x01R\n" +
+	"formerPool\x88\x01\x01B\x0e\n" +
+	"\f_value_bytesB\x0e\n" +
+	"\f_former_pool\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +

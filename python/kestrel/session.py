@@ -241,14 +241,16 @@ class Session:
         self._owe({claim.key: None})
         self._undoer.later({claim.key: None}, cancel)
 
-    def _release(self, fences: Mapping[str, int], to_pool: bool) -> None:
+    def _release(self, fences: Mapping[str, int], to_pool: bool, declined: bool = False) -> None:
         """End leases of one bundle in one step. That one of them is over says nothing of the others."""
         left = list(fences.items())
         while left:
             (key, fence), *left = left
             with suppress(Fenced, NotFound, Invalid):
                 mates = [number for _, number in left]
-                self._call("Release", key=key, fence=fence, to_pool=to_pool, bundle_fences=mates)
+                self._call(
+                    "Release", key=key, fence=fence, to_pool=to_pool, declined=declined, bundle_fences=mates
+                )
                 return
 
     def _give_back(self, grants: Iterable[tuple[str, str, int]]) -> None:
@@ -258,7 +260,7 @@ class Session:
             lots.setdefault((bundle, "" if bundle else key), {})[key] = fence
         for fences in lots.values():
             self._owe(fences)
-            self._undoer.later(fences, partial(self._release, fences, to_pool=True))
+            self._undoer.later(fences, partial(self._release, fences, to_pool=True, declined=True))
 
     def _reopen(self, connection: HTTPConnection) -> None:
         with self._changed:

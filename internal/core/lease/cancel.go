@@ -36,11 +36,18 @@ func (s *State) keepPool(lot []*record) {
 		return
 	}
 	for _, r := range lot {
-		if r.provisional && r.owner.session == lot[i].owner.session && r.owner.acquire != 0 && r.before.GetPool() != r.pool {
-			r.before = detached(cmp.Or(r.before, &wire.Before{}))
-			r.before.Pool = r.pool
-			s.unsaved.record(r)
+		if r.owner.session == lot[i].owner.session && r.owner.acquire != 0 {
+			s.outlastCancel(r)
 		}
+	}
+}
+
+// outlastCancel has a record keep its present pool if its last acquire is cancelled.
+func (s *State) outlastCancel(r *record) {
+	if r.provisional && r.before.GetPool() != r.pool {
+		r.before = detached(cmp.Or(r.before, &wire.Before{}))
+		r.before.Pool = r.pool
+		s.unsaved.record(r)
 	}
 }
 

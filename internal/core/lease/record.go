@@ -42,6 +42,8 @@ type record struct {
 	acquired uint64
 	// before is what that acquire overwrote, while the record is provisional. It is never changed in place.
 	before *wire.Before
+	// formerPool is the pool out of which a pushed grant took the record, until its first write.
+	formerPool *string
 	// unanswered is the opening that has yet to pass the grant to the owner, or zero.
 	unanswered uint64
 	// episode is the one in which the record left its last owner, until it has found its place.
@@ -260,7 +262,11 @@ func (s *State) startLease(r *record, to claim, how way) {
 		r.repeated, r.orphan, r.gathering, r.next, r.takenFrom = false, false, false, succession{}, 0
 		r.position = s.nextPosition(to.session, !r.quiet)
 		// An heir has the record's pool already, unless it is a successor that was chosen by name.
+		r.formerPool = nil
 		if to.Controller.Pool != "" && (how != inherited || s.format >= replica.FormatSuccessorsPool) {
+			if how != acquired && r.pool != to.Controller.Pool && s.format >= replica.FormatWholeLots {
+				r.formerPool = new(r.pool)
+			}
 			r.pool = to.Controller.Pool
 		}
 		if how == inherited {
@@ -315,6 +321,7 @@ func (s *State) leaveUnowned(r *record, toPool bool) {
 	owned := r.owner.session != nil
 	s.reindex(r, func() {
 		s.disown(r)
+		r.formerPool = nil
 		if r.orphan, r.gathering, r.next = toPool && r.pool != "", false, (succession{}); !r.orphan {
 			if r.pool, r.origin = "", ""; !undoable {
 				r.acquired = 0

@@ -54,6 +54,9 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 	})) {
 		return result
 	}
+	if release.Declined && r.owner.acquire == 0 {
+		s.decline(r, release.BundleFences)
+	}
 	if release.ToPool && r.together && r.sequence == 0 {
 		// A client gives back the grants that it cannot use one by one.
 		s.recall(r, succession{})
@@ -105,10 +108,27 @@ func (s *State) grantAgain(lot []*record) (granted bool) {
 		if r.inherited {
 			how = inherited
 		}
+		formerPool := r.formerPool
 		s.grant(r, r.owner, how)
+		r.formerPool = formerPool
 	}
 	s.arrived(lot)
 	return true
+}
+
+// decline puts a pushed record back in the pool that it came from, with all that came or leaves with it,
+// unless some of that has been written. The rest of a lot in another pool would be another lot.
+func (s *State) decline(r *record, fences []uint64) {
+	lot := matching(s.leavingLot(r), func(mate *record) bool {
+		return mate == r || slices.Contains(fences, uint64(mate.fence)) || r.together && (mate.together || mate.gathering)
+	})
+	if slices.ContainsFunc(lot, func(mate *record) bool { return mate.formerPool == nil }) {
+		return
+	}
+	for _, mate := range lot {
+		s.reindex(mate, func() { mate.pool, mate.formerPool = *mate.formerPool, nil })
+		s.outlastCancel(mate)
+	}
 }
 
 func requested(r *record) bool {

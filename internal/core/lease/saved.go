@@ -121,7 +121,7 @@ func (r *record) save() *wire.SavedRecord {
 		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
-		Addressed: r.addressed,
+		Addressed: r.addressed, FormerPool: r.formerPool,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -159,6 +159,9 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.unanswered, r.withdrawn, r.takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed
 	if saved.Before != nil {
 		r.before = detached(saved.Before)
+	}
+	if saved.FormerPool != nil {
+		r.formerPool = new(strings.Clone(*saved.FormerPool))
 	}
 	s.setBundle(r, saved.Bundle)
 }

@@ -150,6 +150,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 func (s *State) put(r *record, value []byte) {
 	r.version++
 	r.commit()
+	r.formerPool = nil
 	s.confirm(r)
 	s.setValue(r, value)
 	s.emit(wire.Event_PUT, r, value)

@@ -31,8 +31,8 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 	if request.To != "" && request.ToPool {
 		return nil, invalidf("a record goes to a controller or to its pool, not both")
 	}
-	if request.Unseen && !request.ToPool {
-		return nil, invalidf("only a release to the pool can be of unseen leases")
+	if (request.Unseen || request.Declined) && !request.ToPool {
+		return nil, invalidf("only a release to the pool can be of unseen or declined leases")
 	}
 	if count := len(request.BundleFences); count > limits.BundleRecords || count > 0 && (who.session == 0 || request.To == "" && !request.ToPool) {
 		return nil, invalidf("the owner's session gives up at most %d records of a bundle, to a controller or to their pool", limits.BundleRecords)
@@ -45,7 +45,7 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		body.Retry = request.Retry
 		body.Kind = &wire.Operation_Release{Release: &wire.Release{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences, Unseen: request.Unseen,
-			NoReturn: request.NoReturn, OwnerOnly: who.MayUseKey(request.Key) != nil,
+			NoReturn: request.NoReturn, Declined: request.Declined, OwnerOnly: who.MayUseKey(request.Key) != nil,
 		}}
 		op := simple(body, home, request.Key, finish)
 		op.Deadline = deadline
