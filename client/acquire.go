@@ -40,8 +40,9 @@ func (s *Session) Create(ctx context.Context, key string, value []byte, options 
 }
 
 // Request takes an existing record over, with its whole bundle. An owner in the session's pool has
-// it recalled, and finishes its work first; with any other the error is [ErrHeld]. It queues before
-// the waiters of other pools, and like [Session.Acquire] it waits for as long as ctx lasts.
+// it recalled, and finishes its work first; with any other the error is [ErrHeld], also if the record is
+// handed to one meanwhile. It queues before the waiters of other pools, and like [Session.Acquire]
+// it waits for as long as ctx lasts.
 //
 // A lease that the session has inherited is returned at once, and no longer fails back once the cell has heard.
 func (s *Session) Request(ctx context.Context, key string) (*Lease, error) {
@@ -121,8 +122,10 @@ type claim struct {
 	lot []*kestrelv1.Grant
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
 	waits, withdrawn bool
-	// recalls says that the claim is a request.
-	recalls bool
+	// isRequest says that the claim was made as a request, and recalls that it is one or serves one.
+	isRequest, recalls bool
+	// unheeded counts the times that the record has gone to an owner from which the claim cannot recall it.
+	unheeded int
 	// whole says that the lease is the last of a bundle that comes as one.
 	whole bool
 	// firm says that the caller gets its lease even if that is recalled first, rather than ask again:
@@ -264,8 +267,9 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 			s.unlock()
 			return nil, nil, failf(ErrHeld, "the session is already waiting for %q", key)
 		case earlier.queued() && w.recall && !earlier.recalls:
+			unheeded := earlier.unheeded
 			s.unlock()
-			if err := w.recallFor(earlier); err != nil {
+			if err := w.recallFor(earlier, unheeded); err != nil {
 				return nil, nil, err
 			}
 			w.patient, busy = true, earlier.cleared
@@ -293,8 +297,8 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 }
 
 // recallFor has the cell recall the record for a claim that is in its queue, whose lease then serves both callers.
-// Nothing takes that back while the claim waits.
-func (w *waiter) recallFor(earlier *claim) error {
+// Nothing takes that back while the claim waits. Unheeded is the claim's count until now: an event can overtake the answer.
+func (w *waiter) recallFor(earlier *claim, unheeded int) error {
 	s, outcome := w.session, make(chan error, 1)
 	// That claim may outlast a delete, which then shows only in the version.
 	record, err := s.client.Get(w.ctx, earlier.key)
@@ -324,7 +328,7 @@ func (w *waiter) recallFor(earlier *claim) error {
 		s.mu.Lock()
 		defer s.unlock()
 		if err == nil {
-			earlier.recalls, earlier.whole = true, true
+			earlier.recalls, earlier.whole = earlier.unheeded == unheeded, true
 		}
 		return err
 	}
@@ -333,8 +337,8 @@ func (w *waiter) recallFor(earlier *claim) error {
 func (w *waiter) send(key string) *claim {
 	s := w.session
 	c := &claim{
-		session: s, key: key, id: newRequestID(), waits: w.queue, recalls: w.recall, whole: w.recall, firm: w.queue || w.create != nil,
-		outcome: make(chan error, 1), cleared: make(chan struct{}),
+		session: s, key: key, id: newRequestID(), waits: w.queue, isRequest: w.recall, recalls: w.recall, whole: w.recall,
+		firm: w.queue || w.create != nil, outcome: make(chan error, 1), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = c, s.leases[key]
 	sent := time.Now()

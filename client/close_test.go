@@ -141,3 +141,22 @@ func TestALeaseThatIsReleasedDuringACloseGoesWithIt(t *testing.T) {
 		s.is(<-closed, nil)
 	})
 }
+
+func TestEveryCloseReportsTheOutcomeOfTheFirst(t *testing.T) {
+	for takes, want := range map[time.Duration]error{time.Second: nil, time.Minute: client.ErrUnknown} {
+		playAlone(t, func(s *scene) {
+			s.inherit()
+			time.Sleep(time.Second)
+			s.a.locked(func() { s.a.closeDelay = takes })
+			first := start(func() error { return s.session.Close(s.Context()) })
+			synctest.Wait()
+			second := start(func() error { return s.session.Close(s.Context()) })
+			time.Sleep(500 * time.Millisecond)
+			s.holds(len(second) == 0, "the second close has overtaken the first")
+			s.is(<-first, want)
+			s.is(<-second, want)
+			s.is(s.session.Close(s.Context()), want)
+			time.Sleep(takes)
+		})
+	}
+}

@@ -125,6 +125,10 @@ func (s *Session) revoked(ended *kestrelv1.Grant) {
 	if c := s.claims[key]; c != nil && ended.GetDeleted() && c.awaits(ended.RequestId) {
 		c.refused = true
 		c.conclude(failf(ErrNotFound, "%q was deleted", key))
+	} else if c != nil && c.id == ended.GetRequestId() && !c.isRequest {
+		// The acquire keeps its place, and the requests that have used it ask again.
+		c.recalls = false
+		c.unheeded++
 	} else if l := s.leases[key]; l != nil && l.fence == fence {
 		l.drop()
 	} else if c := s.claims[key]; c != nil && c.unanswered() {

@@ -80,6 +80,9 @@ type Session struct {
 	ceased bool
 	// cancelClose gives up the latest call that asked a node to close the session.
 	cancelClose context.CancelFunc
+	// closed is made by the first call of Close, and closed once closeErr is its outcome.
+	closed   chan struct{}
+	closeErr error
 
 	// telling is full while a node is asked to open or close the session; see [Session.tell].
 	telling chan struct{}
@@ -240,9 +243,36 @@ func (s *Session) node(ctx context.Context) (*node, error) {
 
 // Close ends the context of every lease, waits up to 5 s for Work and for writes, releases and handoffs in flight, and
 // then passes each record to its queue or pool. After an error that happens when the TTL runs out.
+// A later call waits for the first, and returns the same.
 func (s *Session) Close(ctx context.Context) error {
 	s.mu.Lock()
-	if s.closing || s.life.Err() != nil {
+	closed := s.closed
+	if closed == nil {
+		s.closed = make(chan struct{})
+	}
+	s.unlock()
+	if closed == nil {
+		defer close(s.closed)
+		s.closeErr = s.closeOnce(ctx)
+		return s.closeErr
+	}
+	ctx, cancel := s.client.bound(ctx)
+	defer cancel()
+	select {
+	case <-closed:
+	case <-ctx.Done():
+	}
+	select {
+	case <-closed:
+		return s.closeErr
+	default:
+		return failf(ErrUnknown, "an earlier call is still closing the session")
+	}
+}
+
+func (s *Session) closeOnce(ctx context.Context) error {
+	s.mu.Lock()
+	if s.life.Err() != nil {
 		s.unlock()
 		return nil
 	}

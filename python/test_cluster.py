@@ -64,6 +64,25 @@ class ClusterTest(ClusterCase):
         record = self.client.transport.call("Ownership/Get", {"key": self.key})["record"]
         self.assertEqual(record["pool"], self.id() + "-own")
 
+    def test_a_request_ends_when_its_record_is_handed_to_another_pool(self) -> None:
+        owner, asker = self.session("owner", pool="pool"), self.session("asker", pool="pool")
+        lease = owner.acquire(self.key)
+        # A session of this library would give the record back.
+        call = self.client.transport.call
+        opened = call("Ownership/OpenSession", {"name": "stranger", "pool": "other", "ttl_ms": 10000})
+        with ThreadPoolExecutor() as threads:
+            request = threads.submit(asker.request, self.key)
+            self.eventually(lambda: lease.recalled)
+            owner._call("Release", key=self.key, fence=lease.fence, to="stranger")
+            self.assertRaises(kestrel.Held, request.result)
+        call("Ownership/CloseSession", {"session": opened["session"]})
+
+    def test_a_session_that_has_closed_can_be_closed_again(self) -> None:
+        with kestrel.Session(self.client, "twice") as session:
+            session.acquire(self.key)
+            session.close()
+        self.assertEqual(self.client.get(self.key).owner, "")
+
     def test_a_lease_is_renewed_until_it_is_revoked(self) -> None:
         lease = self.session("first").acquire(self.key)
         deadline = lease._attachment.deadline

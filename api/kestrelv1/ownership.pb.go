@@ -128,7 +128,8 @@ const (
 	// A lease from a queue, a handoff or the pool. It comes again, under the same fence, when it
 	// is recalled or its home has moved; it then belongs to this cell and attachment.
 	SessionEvent_GRANTED SessionEvent_Kind = 0
-	// The lease with this key and fence has ended.
+	// The lease with this key and fence has ended. With a request ID and without `deleted`, the record of that
+	// queued `recall` has gone to an owner from which it cannot be recalled: cancel it, and ask again.
 	SessionEvent_REVOKED SessionEvent_Kind = 1
 	// The home is on its way to another cell. This cell's confirmations no longer extend the
 	// home's leases, which keep the deadline that they have until they are GRANTED again.
@@ -1092,7 +1093,7 @@ func (x *EventsResponse) GetPadding() []byte {
 type SessionEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  SessionEvent_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.v1.SessionEvent_Kind" json:"kind,omitempty"`
-	// For GRANTED; for REVOKED only its key and fence, and whether it was deleted.
+	// For GRANTED; for REVOKED only its key, fence and request ID, and whether it was deleted.
 	Grant *Grant `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// For MOVING and MOVED.
 	Home string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`

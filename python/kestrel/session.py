@@ -47,6 +47,8 @@ class Session:
         self._token = secrets.token_hex(16)
         self._description: Message = {"name": name, "ttl_ms": round((ttl or 0) * 1000), "pool": pool}
         self._closed = threading.Event()
+        # Held while a node is asked to close the session, which it can confirm only once.
+        self._closing, self._close_confirmed = threading.RLock(), False
         self._stream: HTTPConnection | None = None
         self._changed = threading.Condition()
         self._attachments: dict[str, Attachment] = {}
@@ -158,7 +160,10 @@ class Session:
                     stream.shutdown(socket.SHUT_RDWR)
             self._changed.notify_all()
         try:
-            self._call("CloseSession")
+            with self._closing:
+                if not self._close_confirmed:
+                    self._call("CloseSession")
+                    self._close_confirmed = True
         except Refused as error:
             raise Unknown(
                 f"the leases are over, and their records pass on when they expire: {error}"
@@ -436,6 +441,11 @@ class Session:
         lease, claim = self._leases.get(key), self._claims.get(int(grant["request_id"]))
         if claim and grant.get("deleted"):
             claim.deleted = True
+            return
+        if int(grant["request_id"]) and not grant.get("deleted"):
+            # The record has gone to an owner from which this request cannot recall it.
+            if claim and not claim.lease:
+                claim.disturbed = True
             return
         for pending in self._claims.values():
             if pending.key == key:

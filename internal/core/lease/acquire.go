@@ -224,6 +224,19 @@ func (s *State) heedRequests(r *record) {
 	}
 }
 
+// tellUnheeded follows a grant. A request that cannot recall the record from its new owner would wait for good,
+// so its client is told to cancel it and ask again. It keeps its place until then, which an acquire may share.
+func (s *State) tellUnheeded(r *record) {
+	if s.format < replica.FormatWholeLots {
+		return
+	}
+	for _, w := range r.queue {
+		if w.recall && !w.recalls(r) && w.session != r.owner.session {
+			s.notify(w.session, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: uint64(r.fence), Acquire: w.acquire})
+		}
+	}
+}
+
 // dequeue takes the waiters that match out of a record's queue.
 func (s *State) dequeue(r *record, match func(waiter) bool) {
 	if slices.ContainsFunc(r.queue, match) {

@@ -246,6 +246,7 @@ const (
 // grant starts a new lease, and tells the watchers.
 func (s *State) grant(r *record, to claim, how way) {
 	s.startLease(r, to, how)
+	s.tellUnheeded(r)
 	s.emit(wire.Event_OWNER, r, nil)
 }
 

@@ -25,7 +25,7 @@ const (
 	// FormatSuccessorsPool puts an inherited record in the pool of the successor that it is drained to.
 	FormatSuccessorsPool
 	// FormatWholeLots keeps a lot whole through a revoke or a cancel, puts a request before the waiters of other pools,
-	// and returns a declined record to its former pool.
+	// tells one whose record has gone to another pool, and returns a declined record to its former pool.
 	FormatWholeLots
 
 	// CurrentFormat is the one that this release writes, and the newest that it reads.

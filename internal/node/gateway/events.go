@@ -218,7 +218,7 @@ func (s *session) translate(l *link, grants []*wire.Grant) []*kestrelv1.SessionE
 			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: grant.Key, Epoch: grant.Epoch})
 		case wire.Grant_REVOKED:
 			ended := &kestrelv1.Grant{Key: grant.Key, Fence: grant.Fence, Deleted: grant.Deleted}
-			if grant.Deleted {
+			if grant.Acquire != 0 {
 				ended.RequestId = grant.Acquire ^ s.who.mask
 			}
 			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_REVOKED, Grant: ended})
