@@ -112,6 +112,9 @@ func obey(ctx context.Context, o order) (any, error) {
 		return took(s.Acquire(ctx, o.Key, options...))
 	case "request":
 		return took(s.Request(ctx, o.Key))
+	case "put":
+		value, _ := l.Value()
+		return l.Put(ctx, value)
 	case "release":
 		return nil, l.Release(ctx)
 	case "delete":
