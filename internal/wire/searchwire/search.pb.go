@@ -76,7 +76,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{14, 0}
+	return file_wire_search_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Message has at most one body. One without a body asks for a reply, or is one.
@@ -104,6 +104,8 @@ type Message struct {
 	NoWitness bool `protobuf:"varint,21,opt,name=no_witness,json=noWitness,proto3" json:"no_witness,omitempty"`
 	// Hosts that the receiver may expect have retired at the sender. A reply has those that the receiver has heeded.
 	Farewells []*Farewell `protobuf:"bytes,22,rep,name=farewells,proto3" json:"farewells,omitempty"`
+	// A site that has restarted asks a member for its earlier rolls, and a reply has them.
+	Recall *Recall `protobuf:"bytes,23,opt,name=recall,proto3" json:"recall,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
@@ -230,6 +232,13 @@ func (x *Message) GetNoWitness() bool {
 func (x *Message) GetFarewells() []*Farewell {
 	if x != nil {
 		return x.Farewells
+	}
+	return nil
+}
+
+func (x *Message) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
 	}
 	return nil
 }
@@ -434,8 +443,10 @@ type Roll struct {
 	NewlyHeard   []uint64 `protobuf:"fixed64,6,rep,packed,name=newly_heard,json=newlyHeard,proto3" json:"newly_heard,omitempty"`
 	NewlyHeardMs uint32   `protobuf:"varint,7,opt,name=newly_heard_ms,json=newlyHeardMs,proto3" json:"newly_heard_ms,omitempty"`
 	// On disk only: a call of each host since that arrival, and the farewells that other sites have yet to heed.
-	Orders        []*Order    `protobuf:"bytes,8,rep,name=orders,proto3" json:"orders,omitempty"`
-	Farewells     []*Farewell `protobuf:"bytes,9,rep,name=farewells,proto3" json:"farewells,omitempty"`
+	Orders    []*Order    `protobuf:"bytes,8,rep,name=orders,proto3" json:"orders,omitempty"`
+	Farewells []*Farewell `protobuf:"bytes,9,rep,name=farewells,proto3" json:"farewells,omitempty"`
+	// On disk only: the roll was begun on an empty disk, and some member has yet to say what it had.
+	Blank         bool `protobuf:"varint,10,opt,name=blank,proto3" json:"blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +537,67 @@ func (x *Roll) GetFarewells() []*Farewell {
 	return nil
 }
 
+func (x *Roll) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
+}
+
+type Recall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a question, what the site's roll takes in.
+	Seen []*Stamp `protobuf:"bytes,1,rep,name=seen,proto3" json:"seen,omitempty"`
+	// In a reply, all the member's copies that say more.
+	Rolls         []*Roll `protobuf:"bytes,2,rep,name=rolls,proto3" json:"rolls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_wire_search_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Recall) GetSeen() []*Stamp {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Recall) GetRolls() []*Roll {
+	if x != nil {
+		return x.Rolls
+	}
+	return nil
+}
+
 // Order places a reporter's call among its others.
 type Order struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -537,7 +609,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +621,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +634,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{3}
+	return file_wire_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Order) GetSender() uint64 {
@@ -591,7 +663,7 @@ type Farewell struct {
 
 func (x *Farewell) Reset() {
 	*x = Farewell{}
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +675,7 @@ func (x *Farewell) String() string {
 func (*Farewell) ProtoMessage() {}
 
 func (x *Farewell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +688,7 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
 func (*Farewell) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{4}
+	return file_wire_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Farewell) GetSite() string {
@@ -651,7 +723,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +735,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +748,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_wire_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stamp) GetRun() uint32 {
@@ -703,7 +775,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +787,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +800,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{6}
+	return file_wire_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -753,7 +825,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +837,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +850,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{7}
+	return file_wire_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetStamp() *Stamp {
@@ -829,7 +901,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +913,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +926,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{8}
+	return file_wire_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Offer) GetBatch() *Batch {
@@ -888,7 +960,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_search_proto_msgTypes[9]
+	mi := &file_wire_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +972,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[9]
+	mi := &file_wire_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +985,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{9}
+	return file_wire_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetTag() uint32 {
@@ -943,7 +1015,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_wire_search_proto_msgTypes[10]
+	mi := &file_wire_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1027,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[10]
+	mi := &file_wire_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1040,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{10}
+	return file_wire_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Group) GetShard() uint32 {
@@ -1013,7 +1085,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_search_proto_msgTypes[11]
+	mi := &file_wire_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1097,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[11]
+	mi := &file_wire_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1110,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{11}
+	return file_wire_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delivery) GetGroup() *Group {
@@ -1082,7 +1154,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_search_proto_msgTypes[12]
+	mi := &file_wire_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1166,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[12]
+	mi := &file_wire_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1179,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{12}
+	return file_wire_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Gossip) GetGroup() *Group {
@@ -1149,7 +1221,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_search_proto_msgTypes[13]
+	mi := &file_wire_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1233,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[13]
+	mi := &file_wire_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1246,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{13}
+	return file_wire_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1254,7 +1326,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_search_proto_msgTypes[14]
+	mi := &file_wire_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1338,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[14]
+	mi := &file_wire_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1351,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{14}
+	return file_wire_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1377,7 +1449,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xa7\x06\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xdc\x06\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -1392,7 +1464,8 @@ const file_wire_search_proto_rawDesc = "" +
 	"\rtime_question\x18\x14 \x01(\x04R\ftimeQuestion\x12\x1d\n" +
 	"\n" +
 	"no_witness\x18\x15 \x01(\bR\tnoWitness\x12;\n" +
-	"\tfarewells\x18\x16 \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\x12\x1c\n" +
+	"\tfarewells\x18\x16 \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\x123\n" +
+	"\x06recall\x18\x17 \x01(\v2\x1b.kestrel.wire.search.RecallR\x06recall\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
 	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
 	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +
@@ -1415,7 +1488,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
-	" \x01(\rR\vsilentHosts\"\xd6\x02\n" +
+	" \x01(\rR\vsilentHosts\"\xec\x02\n" +
 	"\x04Roll\x12\x14\n" +
 	"\x05heard\x18\x01 \x03(\x06R\x05heard\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x06R\amissing\x12.\n" +
@@ -1425,7 +1498,12 @@ const file_wire_search_proto_rawDesc = "" +
 	"newlyHeard\x12$\n" +
 	"\x0enewly_heard_ms\x18\a \x01(\rR\fnewlyHeardMs\x122\n" +
 	"\x06orders\x18\b \x03(\v2\x1a.kestrel.wire.search.OrderR\x06orders\x12;\n" +
-	"\tfarewells\x18\t \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\"7\n" +
+	"\tfarewells\x18\t \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\x12\x14\n" +
+	"\x05blank\x18\n" +
+	" \x01(\bR\x05blank\"i\n" +
+	"\x06Recall\x12.\n" +
+	"\x04seen\x18\x01 \x03(\v2\x1a.kestrel.wire.search.StampR\x04seen\x12/\n" +
+	"\x05rolls\x18\x02 \x03(\v2\x19.kestrel.wire.search.RollR\x05rolls\"7\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"d\n" +
@@ -1510,61 +1588,65 @@ func file_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_wire_search_proto_goTypes = []any{
 	(Answer_Status)(0),              // 0: kestrel.wire.search.Answer.Status
 	(*Message)(nil),                 // 1: kestrel.wire.search.Message
 	(*Batch)(nil),                   // 2: kestrel.wire.search.Batch
 	(*Roll)(nil),                    // 3: kestrel.wire.search.Roll
-	(*Order)(nil),                   // 4: kestrel.wire.search.Order
-	(*Farewell)(nil),                // 5: kestrel.wire.search.Farewell
-	(*Stamp)(nil),                   // 6: kestrel.wire.search.Stamp
-	(*Changes)(nil),                 // 7: kestrel.wire.search.Changes
-	(*Change)(nil),                  // 8: kestrel.wire.search.Change
-	(*Offer)(nil),                   // 9: kestrel.wire.search.Offer
-	(*Receipt)(nil),                 // 10: kestrel.wire.search.Receipt
-	(*Group)(nil),                   // 11: kestrel.wire.search.Group
-	(*Delivery)(nil),                // 12: kestrel.wire.search.Delivery
-	(*Gossip)(nil),                  // 13: kestrel.wire.search.Gossip
-	(*Request)(nil),                 // 14: kestrel.wire.search.Request
-	(*Answer)(nil),                  // 15: kestrel.wire.search.Answer
-	(*kestrelv1.SearchRequest)(nil), // 16: kestrel.v1.SearchRequest
-	(*kestrelv1.Coverage)(nil),      // 17: kestrel.v1.Coverage
-	(*kestrelv1.GroupPull)(nil),     // 18: kestrel.v1.GroupPull
+	(*Recall)(nil),                  // 4: kestrel.wire.search.Recall
+	(*Order)(nil),                   // 5: kestrel.wire.search.Order
+	(*Farewell)(nil),                // 6: kestrel.wire.search.Farewell
+	(*Stamp)(nil),                   // 7: kestrel.wire.search.Stamp
+	(*Changes)(nil),                 // 8: kestrel.wire.search.Changes
+	(*Change)(nil),                  // 9: kestrel.wire.search.Change
+	(*Offer)(nil),                   // 10: kestrel.wire.search.Offer
+	(*Receipt)(nil),                 // 11: kestrel.wire.search.Receipt
+	(*Group)(nil),                   // 12: kestrel.wire.search.Group
+	(*Delivery)(nil),                // 13: kestrel.wire.search.Delivery
+	(*Gossip)(nil),                  // 14: kestrel.wire.search.Gossip
+	(*Request)(nil),                 // 15: kestrel.wire.search.Request
+	(*Answer)(nil),                  // 16: kestrel.wire.search.Answer
+	(*kestrelv1.SearchRequest)(nil), // 17: kestrel.v1.SearchRequest
+	(*kestrelv1.Coverage)(nil),      // 18: kestrel.v1.Coverage
+	(*kestrelv1.GroupPull)(nil),     // 19: kestrel.v1.GroupPull
 }
 var file_wire_search_proto_depIdxs = []int32{
 	3,  // 0: kestrel.wire.search.Message.your_roll:type_name -> kestrel.wire.search.Roll
-	5,  // 1: kestrel.wire.search.Message.farewells:type_name -> kestrel.wire.search.Farewell
-	9,  // 2: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
-	10, // 3: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
-	12, // 4: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
-	13, // 5: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
-	14, // 6: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
-	15, // 7: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
-	3,  // 8: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
-	6,  // 9: kestrel.wire.search.Roll.seen:type_name -> kestrel.wire.search.Stamp
-	6,  // 10: kestrel.wire.search.Roll.arrivals:type_name -> kestrel.wire.search.Stamp
-	4,  // 11: kestrel.wire.search.Roll.orders:type_name -> kestrel.wire.search.Order
-	5,  // 12: kestrel.wire.search.Roll.farewells:type_name -> kestrel.wire.search.Farewell
-	4,  // 13: kestrel.wire.search.Farewell.order:type_name -> kestrel.wire.search.Order
-	8,  // 14: kestrel.wire.search.Changes.changes:type_name -> kestrel.wire.search.Change
-	6,  // 15: kestrel.wire.search.Change.stamp:type_name -> kestrel.wire.search.Stamp
-	4,  // 16: kestrel.wire.search.Change.order:type_name -> kestrel.wire.search.Order
-	2,  // 17: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
-	11, // 18: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
-	2,  // 19: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
-	11, // 20: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
-	2,  // 21: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
-	16, // 22: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
-	11, // 23: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
-	0,  // 24: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
-	17, // 25: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
-	18, // 26: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 1: kestrel.wire.search.Message.farewells:type_name -> kestrel.wire.search.Farewell
+	4,  // 2: kestrel.wire.search.Message.recall:type_name -> kestrel.wire.search.Recall
+	10, // 3: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
+	11, // 4: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
+	13, // 5: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
+	14, // 6: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
+	15, // 7: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
+	16, // 8: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
+	3,  // 9: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
+	7,  // 10: kestrel.wire.search.Roll.seen:type_name -> kestrel.wire.search.Stamp
+	7,  // 11: kestrel.wire.search.Roll.arrivals:type_name -> kestrel.wire.search.Stamp
+	5,  // 12: kestrel.wire.search.Roll.orders:type_name -> kestrel.wire.search.Order
+	6,  // 13: kestrel.wire.search.Roll.farewells:type_name -> kestrel.wire.search.Farewell
+	7,  // 14: kestrel.wire.search.Recall.seen:type_name -> kestrel.wire.search.Stamp
+	3,  // 15: kestrel.wire.search.Recall.rolls:type_name -> kestrel.wire.search.Roll
+	5,  // 16: kestrel.wire.search.Farewell.order:type_name -> kestrel.wire.search.Order
+	9,  // 17: kestrel.wire.search.Changes.changes:type_name -> kestrel.wire.search.Change
+	7,  // 18: kestrel.wire.search.Change.stamp:type_name -> kestrel.wire.search.Stamp
+	5,  // 19: kestrel.wire.search.Change.order:type_name -> kestrel.wire.search.Order
+	2,  // 20: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	12, // 21: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
+	2,  // 22: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
+	12, // 23: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
+	2,  // 24: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
+	17, // 25: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
+	12, // 26: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
+	0,  // 27: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
+	18, // 28: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
+	19, // 29: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_wire_search_proto_init() }
@@ -1572,14 +1654,14 @@ func file_wire_search_proto_init() {
 	if File_wire_search_proto != nil {
 		return
 	}
-	file_wire_search_proto_msgTypes[14].OneofWrappers = []any{}
+	file_wire_search_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_search_proto_rawDesc), len(file_wire_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

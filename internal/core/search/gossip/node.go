@@ -231,7 +231,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	}
 	inRegion := n.layout.Fleet.RegionOf(from) == n.layout.Region
 	if inRegion {
-		n.onReminder(at, message)
+		n.onReminder(message.YourRoll)
 	}
 	if !inRegion || len(n.layout.Fleet.Regions) == 1 && from != n.layout.Self {
 		n.witness.heard = n.now
@@ -244,6 +244,10 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onOffer(at, message.Offer)
 	case message.Delivery != nil:
 		n.onDelivery(at, message.Delivery)
+	case message.Recall != nil && message.Reply:
+		n.onRecalled(at, message.Recall.Rolls)
+	case message.Recall != nil:
+		n.onRecall(from, message.Recall.Seen)
 	case len(message.Sought) > 0:
 		n.onSought(from, message.Sought)
 	case len(message.Farewells) > 0 && message.Reply:

@@ -88,6 +88,19 @@ func (n *Node) remind(m *member, b *batch) {
 	n.tellMoved(m, b.site, b.roll.Missing)
 }
 
+// onRecall answers in one message, so that a site which has the answer has all that the node knows.
+func (n *Node) onRecall(from string, seen []*searchwire.Stamp) {
+	answer := &searchwire.Recall{}
+	for _, m := range n.members {
+		for _, kept := range m.rolls[from] {
+			if kept.newsTo(&searchwire.Roll{Seen: seen}) {
+				answer.Rolls = append(answer.Rolls, kept.Roll)
+			}
+		}
+	}
+	n.reply(from, &searchwire.Message{Recall: answer})
+}
+
 // tellMoved tells a site which of the hosts that it lacks are heard in the member's shard.
 func (n *Node) tellMoved(m *member, site string, lacking []uint64) {
 	if len(lacking) == 0 {

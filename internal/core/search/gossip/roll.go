@@ -63,6 +63,7 @@ func (n *Node) Changed() *searchwire.Change {
 func (n *Node) Remember(roll *searchwire.Roll, changes []*searchwire.Change) {
 	s := &n.site
 	s.absorb(roll, n.now)
+	s.blank = len(roll.GetSeen()) == 0 || roll.Blank
 	for _, farewell := range roll.GetFarewells() {
 		s.farewells.keep([]string{farewell.Site}, farewell.Host, decodeOrder(farewell.Order))
 	}
@@ -147,10 +148,7 @@ func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 // callRoll gives a batch its roll.
 func (n *Node) callRoll(b *batch) {
 	s := &n.site
-	b.roll = &searchwire.Roll{}
-	for _, seen := range s.history {
-		b.roll.Seen = append(b.roll.Seen, seen.encode())
-	}
+	b.roll = &searchwire.Roll{Seen: s.history.encode()}
 	listed := slices.DeleteFunc(s.everyHost(), func(h *host) bool { return !s.lists(h) })
 	for _, h := range listed {
 		if h.expected() && n.now.Sub(h.row.Born) <= MaxReportGap {
@@ -172,7 +170,7 @@ func (n *Node) callRoll(b *batch) {
 	for _, h := range listed {
 		byHash[h.hash] = h
 	}
-	s.saved = &searchwire.Roll{Heard: b.roll.Heard, Missing: b.roll.Missing, Seen: b.roll.Seen, Farewells: s.farewells.list()}
+	s.saved = &searchwire.Roll{Heard: b.roll.Heard, Missing: b.roll.Missing, Seen: b.roll.Seen, Farewells: s.farewells.list(), Blank: s.blank}
 	for _, hash := range slices.Concat(b.roll.Heard, b.roll.Missing) {
 		s.saved.Arrivals = append(s.saved.Arrivals, byHash[hash].arrival.encode())
 		s.saved.Orders = append(s.saved.Orders, byHash[hash].order.encode())
@@ -189,42 +187,6 @@ func (s *site) everyHost() []*host {
 		all = append(all, s.absent[hash])
 	}
 	return all
-}
-
-// recalling reports whether a site that has restarted may yet learn of hosts that it had.
-func (n *Node) recalling(partial bool) bool {
-	s := &n.site
-	if s.recallUntil != clock.Never && !s.firstRun && !s.inTouch && len(n.layout.Own.Sites) > 1 {
-		s.recallUntil = max(s.recallUntil, n.now.Add(reminderTime))
-		// A member that has no news for the site sends it nothing unasked.
-		keepers := n.keepers()
-		n.send(keepers[s.batches%uint64(len(keepers))], &searchwire.Message{})
-	}
-	if n.now >= s.recallUntil || s.firstRun && !partial {
-		s.recallUntil = clock.Never
-	}
-	return s.recallUntil != clock.Never
-}
-
-// keepers returns the other nodes that should have the site's roll. A stand-in that a split has just made has none.
-func (n *Node) keepers() []string {
-	group := n.layout.Own.Groups[0]
-	others := func(names []string) []string {
-		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == n.layout.Self })
-	}
-	if usual := others(group.Usual()); len(usual) > 0 {
-		return usual
-	}
-	return others(n.layout.Own.Sites)
-}
-
-// onReminder takes what a message from the region says of the site's hosts.
-func (n *Node) onReminder(at arrival, message *searchwire.Message) {
-	s := &n.site
-	s.inTouch = s.inTouch || s.recallUntil != clock.Never && at.base != clock.Never && slices.Contains(n.keepers(), at.from)
-	if s.absorb(message.YourRoll, n.now) {
-		n.markPartial()
-	}
 }
 
 // onMoved takes a member's word that other sites hear some hosts.

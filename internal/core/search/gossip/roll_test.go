@@ -21,7 +21,7 @@ func restarted(run uint64, saved *searchwire.Roll, changes ...*searchwire.Change
 }
 
 func (n lone) remindOf(roll *searchwire.Roll) {
-	n.onReminder(arrival{}, &searchwire.Message{YourRoll: roll})
+	n.onReminder(roll)
 }
 
 // say makes one report, and returns what the node would note on disk.

@@ -84,7 +84,8 @@ func (n *Node) ForgetSilent(now clock.Time) {
 	n.begin(now)
 	defer n.end()
 	s := &n.site
-	s.recallUntil, s.changed = clock.Never, changes{}
+	s.changed = changes{}
+	s.endRecall()
 	for _, h := range s.everyHost() {
 		if s.lists(h) && n.now.Sub(h.heard) > MaxReportGap {
 			s.dismiss(h, n.now)

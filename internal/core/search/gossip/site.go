@@ -78,9 +78,11 @@ type site struct {
 	partialUntil clock.Time
 	// started is when the node did, but for its pauses since.
 	started clock.Time
-	// A restarted site is partial until recallUntil. inTouch says that a keeper of its roll has heard this run.
-	recallUntil       clock.Time
-	firstRun, inTouch bool
+	// A restarted site is partial until recallUntil. reminders has the keepers of its roll that have answered this run.
+	recallUntil clock.Time
+	reminders   []string
+	// blank says that the roll was begun on an empty disk, and that no recall has ended since.
+	firstRun, blank bool
 
 	// last is the newest of so many batches, and heard counts the hosts that have reported since.
 	last      *batch
@@ -99,7 +101,7 @@ func newSite(run clock.Epoch, now clock.Time, random *rand.Rand) site {
 	return site{
 		byID: map[string]*host{}, absent: map[uint64]*host{}, retired: map[uint64]retirement{},
 		history: history{{run: run}}, names: map[table.Entry]clock.Time{}, farewells: farewells{unheeded: map[addressee]Order{}},
-		started: now, partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
+		started: now, partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit), blank: true,
 		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),

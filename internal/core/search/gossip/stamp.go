@@ -37,6 +37,13 @@ func historyOf(roll *searchwire.Roll) (h history) {
 	return h
 }
 
+func (h history) encode() (coded []*searchwire.Stamp) {
+	for _, seen := range h {
+		coded = append(coded, seen.encode())
+	}
+	return coded
+}
+
 func (h history) find(run clock.Epoch) int {
 	return slices.IndexFunc(h, func(s stamp) bool { return s.run == run })
 }

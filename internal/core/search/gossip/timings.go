@@ -28,7 +28,7 @@ const (
 	retirementMemory = 5 * time.Minute
 	// savingTime allows for a change of the roll to reach a batch, and then the disk.
 	savingTime = 3500 * time.Millisecond
-	// reminderTime is how long a restarted site that has regained its region leaves members to remind it.
+	// reminderTime is how long a restarted site whose keepers have answered leaves other members to remind it.
 	reminderTime = 10 * time.Second
 	// witnessAge is the age up to which another site's batch shows that a host has moved there. The host
 	// has then spoken within handover.Window.
