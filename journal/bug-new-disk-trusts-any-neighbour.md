@@ -7,4 +7,4 @@
 - **Cost:** a connection at each restart. While all those members are down or out of reach, a site that has restarted is flagged, until `kestrel report --forget-silent`.
 - **Test:** the case, and `TestANodeWithANewDiskIsFlaggedUntilItReachesAMember`.
 
-One member that replies is enough, even if it has restarted too and lost the roll. The manual's assumption says so.
+That any reply of one member was enough was [a bug too](bug-new-disk-trusts-unfed-member.md).

@@ -15,11 +15,10 @@ import (
 
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/shared/clock"
-	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-// maxChangeBytes bounds the changes that wait for a roll that cannot be saved. Later ones are not noted.
+// maxChangeBytes bounds the changes that wait for a roll that cannot be saved. Later ones become marks.
 const maxChangeBytes = 4 << 20
 
 // A wait of slowSync can make a host late, and the disk then counts as slow for slowMemory.
@@ -36,6 +35,11 @@ type changeFile struct {
 	mu   sync.Mutex
 	all  searchwire.Changes
 	size int
+	// stuck says that changes go to marks until the file is rewritten. So none follows a torn end, and marks are the newest.
+	stuck bool
+	marks marks
+	// last is closed once the last change has been written. Only the service's goroutine uses it.
+	last <-chan struct{}
 	// written counts the changes in the file, and synced those of them that syncMu's holders have synced.
 	written atomic.Uint64
 	syncMu  sync.Mutex
@@ -49,13 +53,21 @@ type changeFile struct {
 	hasty     atomic.Bool
 }
 
-// readFile takes a missing file for an empty one.
-func readFile(path string, into interface{ UnmarshalVT([]byte) error }) error {
-	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// open returns the changes of earlier runs, oldest first. After an error, some may be missing.
+func (f *changeFile) open() ([]*searchwire.Change, error) {
+	err := readSealed(f.path, &f.all)
+	// No call was answered on the strength of a torn end.
+	torn := errors.Is(err, errTorn)
+	if torn || errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
-	return errors.Join(err, into.UnmarshalVT(encoded))
+	err = errors.Join(err, f.marks.open(filepath.Dir(f.path)))
+	changes := slices.Concat(f.all.Changes, f.marks.changes())
+	if f.stuck = err != nil || torn || len(changes) > 0; f.stuck && err == nil {
+		// The roll's first save tries again, and logs a failure.
+		_ = f.prune(nil)
+	}
+	return changes, err
 }
 
 // record does not block. It returns a channel that is closed once the change, which may be nil, has been written.
@@ -66,10 +78,13 @@ func (f *changeFile) record(change *searchwire.Change, joined []uint64) <-chan s
 	}
 	written, began := make(chan struct{}), clock.Now()
 	admitJoined, admitReturned := detain(&f.joining, joined), detain(&f.returning, change.Arrived)
+	previous := f.last
+	f.last = written
 	go func() {
-		if f.note(change) != nil && len(change.Arrived) > 0 {
-			f.markUnsaved(joined)
+		if previous != nil {
+			<-previous
 		}
+		_ = f.note(change, joined...)
 		if close(written); len(change.Arrived) == 0 {
 			return
 		}
@@ -138,43 +153,57 @@ func (f *changeFile) sync() {
 	}
 }
 
-func (f *changeFile) note(change *searchwire.Change) error {
+// note writes a change to the file, or else to marks. An error says that the disk takes neither.
+func (f *changeFile) note(change *searchwire.Change, joined ...uint64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.size > maxChangeBytes {
-		return errors.New("too many changes wait for the roll to be saved")
+	defer f.written.Add(1)
+	encoded := seal(&searchwire.Changes{Changes: []*searchwire.Change{change}})
+	if f.stuck = f.stuck || f.size > maxChangeBytes || appendTo(f.path, encoded) != nil; f.stuck {
+		return f.marks.note(change, joined)
 	}
-	encoded := wire.Encode(&searchwire.Changes{Changes: []*searchwire.Change{change}})
 	f.all.Changes, f.size = append(f.all.Changes, change), f.size+len(encoded)
-	file, err := os.OpenFile(f.path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	return nil
+}
+
+// prune drops the changes that a saved roll takes in, and a torn end with them. Other marks go into the file.
+func (f *changeFile) prune(saved *searchwire.Roll) error {
+	// The roll's new name must reach the disk before the changes leave it.
+	dir := filepath.Dir(f.path)
+	if err := f.flush(dir); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	marked := f.marks.changes()
+	left := slices.DeleteFunc(slices.Concat(f.all.Changes, marked), func(change *searchwire.Change) bool { return gossip.TakesIn(saved, change) })
+	var encoded []byte
+	var err error
+	if len(left) == 0 {
+		// That needs no sync, which would hold up calls.
+		err = os.WriteFile(f.path, nil, 0o600)
+	} else {
+		encoded = seal(&searchwire.Changes{Changes: left})
+		if err = replace(f.path, encoded); err == nil && len(marked) > 0 {
+			err = f.flush(dir)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encoded)
-	f.written.Add(1)
-	return errors.Join(err, file.Close())
+	f.all.Changes, f.size = left, len(encoded)
+	err = f.marks.clear()
+	f.stuck = err != nil
+	return err
 }
 
-// prune drops the changes that a saved roll takes in, and a torn end with them.
-func (f *changeFile) prune(saved *searchwire.Roll) error {
-	// The roll's new name must reach the disk before the changes leave it.
-	if err := f.flush(filepath.Dir(f.path)); err != nil {
+func appendTo(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
 		return err
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.all.Changes = slices.DeleteFunc(f.all.Changes, func(change *searchwire.Change) bool { return gossip.TakesIn(saved, change) })
-	encoded := wire.Encode(&f.all)
-	f.size = len(encoded)
-	if f.size > 0 {
-		return replace(f.path, encoded)
-	}
-	// That needs no sync, which would hold up calls.
-	if err := os.WriteFile(f.path, nil, 0o600); err != nil || saved == nil {
-		return err
-	}
-	// The roll takes in every change, even those that could not be written.
-	return f.clearUnsaved()
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
 }
 
 func replace(path string, content []byte) error {

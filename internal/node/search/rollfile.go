@@ -12,9 +12,11 @@ import (
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/shared/sleep"
-	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
 )
+
+// unsyncedFile says that hosts' returns may be missing.
+const unsyncedFile = "search-unsynced"
 
 // RollFile keeps on disk which hosts a site expects, which after a restart may be newer than its region knows. Members
 // remember them too, so a failure of the disk does not stop search.
@@ -32,28 +34,27 @@ type RollFile struct {
 func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 	f, roll := &RollFile{service: s, path: filepath.Join(dataDir, "search-roll"), log: log}, &searchwire.Roll{}
 	s.changes = &changeFile{path: filepath.Join(dataDir, "search-changes"), flush: durable.Sync}
-	rollErr, changesErr := readFile(f.path, roll), readFile(s.changes.path, &s.changes.all)
+	rollErr := readSealed(f.path, roll)
+	if rollErr == nil && len(roll.Seen) == 0 {
+		rollErr = errDamaged
+	}
 	if rollErr != nil {
 		roll = nil
 	}
-	// Nothing could be read that followed a torn end.
-	if changesErr != nil {
-		changesErr = errors.Join(changesErr, s.changes.prune(nil))
+	if errors.Is(rollErr, fs.ErrNotExist) {
+		rollErr = nil
 	}
-	s.node.Remember(roll, s.changes.all.Changes)
-	if unsaved := s.changes.unsaved(); len(unsaved) > 0 {
-		s.node.DoubtArrivals()
-		for _, hash := range unsaved {
-			s.node.Await(hash)
-		}
-	}
+	changes, changesErr := s.changes.open()
+	s.node.Remember(roll, changes)
 	f.warning = filepath.Join(dataDir, unsyncedFile)
 	if _, err := os.Stat(f.warning); !errors.Is(err, fs.ErrNotExist) {
 		f.warned = true
 		s.node.DoubtArrivals()
 	}
+	// The damage stays on disk until a roll has been saved that lists the nameless host.
 	if err := errors.Join(rollErr, changesErr); err != nil {
-		log.Warn("cannot read which hosts the site had", "dir", dataDir, "error", err)
+		s.node.AwaitNameless()
+		log.Warn("cannot read which hosts the site had, so it is flagged until `kestrel report --forget-silent`", "dir", dataDir, "error", err)
 	}
 	return f
 }
@@ -95,7 +96,7 @@ func (f *RollFile) save(roll *searchwire.Roll) error {
 	if roll == f.saved {
 		return nil
 	}
-	if err := replace(f.path, wire.Encode(roll)); err != nil {
+	if err := replace(f.path, seal(roll)); err != nil {
 		return err
 	}
 	f.saved = roll

@@ -131,8 +131,7 @@ func TestHostsThatJoinedOnAFullDiskAreAwaitedAfterARestart(t *testing.T) {
 	for _, c := range []struct {
 		hosts      int
 		savedSince bool
-		awaited    string
-	}{{1, false, "h0"}, {1, true, "h0"}, {maxUnsaved + 1, false, ""}} {
+	}{{1, false}, {1, true}, {maxMarks + 1, false}} {
 		s, dir, log := newService(t), t.TempDir(), slog.New(slog.DiscardHandler)
 		file := s.OpenRoll(dir, log)
 		// A folder in the file's place fails every write.
@@ -144,11 +143,15 @@ func TestHostsThatJoinedOnAFullDiskAreAwaitedAfterARestart(t *testing.T) {
 		if c.savedSince {
 			require.Eventually(t, func() bool { return len(s.roll.Load().GetArrivals()) > 0 }, time.Minute, time.Millisecond)
 			require.NoError(t, file.save(s.roll.Load()))
-			require.Empty(t, s.changes.unsaved())
+			require.Empty(t, markFiles(t, dir))
 		}
 		restarted := newService(t)
 		restarted.OpenRoll(dir, log)
 		restarted.node.Tick(clock.Now().Add(2 * gossip.Interval))
-		require.Equal(t, []uint64{gossip.HashID(c.awaited)}, restarted.node.Roll().Missing)
+		awaited := hashes(0, min(c.hosts, maxMarks))
+		if c.hosts > maxMarks {
+			awaited = append(awaited, gossip.Nameless)
+		}
+		require.ElementsMatch(t, awaited, restarted.node.Roll().Missing)
 	}
 }

@@ -818,7 +818,9 @@ type Change struct {
 	Retired []uint64               `protobuf:"fixed64,3,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	Order   *Order                 `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
 	// The sites that are to be told of those that retired.
-	OtherSites    []string `protobuf:"bytes,5,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
+	OtherSites []string `protobuf:"bytes,5,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
+	// Any host on the roll may have arrived again, up to this stamp.
+	AnyReturned   bool `protobuf:"varint,6,opt,name=any_returned,json=anyReturned,proto3" json:"any_returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +888,13 @@ func (x *Change) GetOtherSites() []string {
 		return x.OtherSites
 	}
 	return nil
+}
+
+func (x *Change) GetAnyReturned() bool {
+	if x != nil {
+		return x.AnyReturned
+	}
+	return false
 }
 
 // Offer hands a porter its sender's batch.
@@ -1515,14 +1524,15 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\aR\x03run\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"@\n" +
 	"\aChanges\x125\n" +
-	"\achanges\x18\x01 \x03(\v2\x1b.kestrel.wire.search.ChangeR\achanges\"\xc1\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.kestrel.wire.search.ChangeR\achanges\"\xe4\x01\n" +
 	"\x06Change\x120\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x1a.kestrel.wire.search.StampR\x05stamp\x12\x18\n" +
 	"\aarrived\x18\x02 \x03(\x06R\aarrived\x12\x18\n" +
 	"\aretired\x18\x03 \x03(\x06R\aretired\x120\n" +
 	"\x05order\x18\x04 \x01(\v2\x1a.kestrel.wire.search.OrderR\x05order\x12\x1f\n" +
 	"\vother_sites\x18\x05 \x03(\tR\n" +
-	"otherSites\"r\n" +
+	"otherSites\x12!\n" +
+	"\fany_returned\x18\x06 \x01(\bR\vanyReturned\"r\n" +
 	"\x05Offer\x120\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +
 	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\x12\x12\n" +

@@ -21,6 +21,10 @@ func HashID(id string) uint64 {
 	return hash.Sum64()
 }
 
+// Nameless is a lost host that stands for any whose names the disk does not have. It never returns. Only an operator
+// removes it, or a copy of the roll that has seen its stamp, and so has their names.
+var Nameless = HashID("")
+
 func lists(sorted []uint64, hash uint64) bool {
 	_, found := slices.BinarySearch(sorted, hash)
 	return found
@@ -46,7 +50,7 @@ type changes struct {
 	call                     Call
 }
 
-// Joined returns the hosts of the last [Node.Report] that were new or absent. Nothing else may know of them yet.
+// Joined returns the hosts of the last [Node.Report] that the disk may not know of yet.
 func (n *Node) Joined() []uint64 { return n.site.changed.joined }
 
 // Changed returns what the last [Node.Report] or [Node.ForgetSilent] did to the roll, or nil. It is to be saved before the call is answered.
@@ -74,6 +78,9 @@ func (n *Node) Remember(roll *searchwire.Roll, changes []*searchwire.Change) {
 		// Changes may be missing, so the history gains only the run. Those of concurrent calls may be out of order.
 		made, order := decodeStamp(change.Stamp), decodeOrder(change.Order)
 		s.history = s.history.merge(history{{run: made.run}})
+		if change.AnyReturned {
+			s.doubtArrivals(made)
+		}
 		for _, hash := range change.Arrived {
 			if h := s.absent[hash]; !s.retired[hash].stamp.after(made) && (h == nil || !h.arrival.after(made)) {
 				s.absent[hash] = &host{hash: hash, arrival: made, order: order, heard: clock.Never}
@@ -91,16 +98,19 @@ func (n *Node) Remember(roll *searchwire.Roll, changes []*searchwire.Change) {
 
 // DoubtArrivals says, after [Node.Remember], that any of those hosts may have arrived again, and that not been saved.
 // So nothing that was said of them elsewhere before now ends the wait for them.
-func (n *Node) DoubtArrivals() {
-	arrival := n.site.change()
-	for _, h := range n.site.absent {
-		h.arrival, h.order = arrival, Order{}
+func (n *Node) DoubtArrivals() { n.site.doubtArrivals(n.site.change()) }
+
+func (s *site) doubtArrivals(upTo stamp) {
+	for _, h := range s.absent {
+		if !h.arrival.after(upTo) {
+			h.arrival, h.order = upTo, Order{}
+		}
 	}
 }
 
-// Await adds, after [Node.Remember], a host that joined and could not be saved.
-func (n *Node) Await(hash uint64) {
-	n.site.absent[hash] = &host{hash: hash, arrival: n.site.change(), heard: clock.Never}
+// AwaitNameless says, after [Node.Remember], that some of what was saved is damaged. No copy is then known to be as new.
+func (n *Node) AwaitNameless() {
+	n.site.absent[Nameless] = &host{hash: Nameless, arrival: n.site.change(), heard: clock.Never}
 }
 
 // absorb merges a copy of the roll into the site's, and reports whether a host that flagged the site has gone.
@@ -122,9 +132,9 @@ func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 		}
 	}
 	for i, hash := range slices.Concat(roll.Heard, roll.Missing) {
-		h := &host{hash: hash, arrival: theirs[0], heard: clock.Never}
+		h := &host{hash: hash, arrival: theirs[0], heard: clock.Never, hearsay: s.absent[hash] == nil || s.absent[hash].hearsay}
 		if i < len(roll.Arrivals) {
-			h.arrival = decodeStamp(roll.Arrivals[i])
+			h.arrival, h.hearsay = decodeStamp(roll.Arrivals[i]), false
 		}
 		if i < len(roll.Orders) {
 			h.order = decodeOrder(roll.Orders[i])

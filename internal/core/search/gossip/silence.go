@@ -23,7 +23,7 @@ func (s *site) hear(h *host, report *Report, now clock.Time) {
 	if h.expected() && h.heard > h.spoke && report.Born != clock.Never && now.Sub(report.Born) > handover.Window {
 		spoke = max(h.spoke, report.Born)
 	}
-	if !h.expected() {
+	if absent := s.absent[h.hash]; !h.expected() && (absent == nil || absent.hearsay) {
 		s.changed.joined = append(s.changed.joined, h.hash)
 	}
 	// A host that has missed a report may have given it to another site, and been struck from copies of the roll, or retired there.

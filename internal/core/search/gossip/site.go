@@ -54,6 +54,8 @@ type host struct {
 	// arrival is the stamp of its last arrival, and arrived the time.
 	arrival stamp
 	arrived clock.Time
+	// hearsay says that only a member has told of the host, which is absent, so it may not be on disk.
+	hearsay bool
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
