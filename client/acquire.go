@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -120,10 +121,13 @@ type claim struct {
 	mates []*Lease
 	// lot is all that was new in that bundle, some of which may have been pushed or answer another claim.
 	lot []*kestrelv1.Grant
+	// terms is what was asked for, and sharers the later callers that wait for the same.
+	terms   terms
+	sharers []*waiter
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
 	waits, withdrawn bool
-	// isRequest says that the claim was made as a request, and recalls that it is one or serves one.
-	isRequest, recalls bool
+	// recalls says that the claim is a request, or serves one.
+	recalls bool
 	// unheeded counts the times that the record has gone to an owner from which the claim cannot recall it.
 	unheeded int
 	// whole says that the lease is the last of a bundle that comes as one.
@@ -216,8 +220,13 @@ type waiter struct {
 	// the latest that had a place in the queue, which has no effect if the cancel comes in time.
 	uncertain bool
 	last      *claim
-	// recalled says that the cell may have recalled the record for another caller's claim, and written that it then had a value.
-	recalled, written bool
+	// recalled says that the cell may have recalled the record for another caller's claim.
+	recalled bool
+	// looked says that the record has been read, and written that it then had a value.
+	looked, written bool
+	// shared is the claim among whose sharers the caller is, and adopted says that its own caller has left it to this one.
+	shared  *claim
+	adopted bool
 }
 
 func (w *waiter) cause() error {
@@ -238,10 +247,16 @@ func (w *waiter) timeout() <-chan time.Time {
 // or returns the lease that the session has.
 func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 	s := w.session
-	for w.ctx.Err() == nil && (w.patient || time.Now().Before(w.deadline)) {
+	for {
 		var busy chan struct{}
 		s.mu.Lock()
 		switch l, earlier := s.leases[key], s.claims[key]; {
+		case w.stopSharing():
+			s.unlock()
+			return nil, earlier, nil
+		case w.ctx.Err() != nil || !w.patient && !time.Now().Before(w.deadline):
+			s.unlock()
+			return nil, nil, errStoppedWaiting
 		case s.closing || s.life.Err() != nil:
 			s.unlock()
 			return nil, nil, errSessionClosed
@@ -266,6 +281,12 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case earlier.queued() && !w.queue:
 			s.unlock()
 			return nil, nil, failf(ErrHeld, "the session is already waiting for %q", key)
+		case earlier.queued() && w.existing && !w.looked:
+			s.unlock()
+			if err := w.lookAt(key); err != nil {
+				return nil, nil, err
+			}
+			continue
 		case earlier.queued() && w.recall && !earlier.recalls:
 			unheeded := earlier.unheeded
 			s.unlock()
@@ -276,7 +297,9 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 			s.mu.Lock()
 		case earlier != nil:
 			w.patient = w.patient || earlier.queued()
-			busy = earlier.cleared
+			if busy = earlier.cleared; earlier.queued() && earlier.terms == w.terms {
+				w.shared, earlier.sharers = earlier, append(earlier.sharers, w)
+			}
 		case l != nil:
 			if l.dropped == nil {
 				l.dropped = make(chan struct{})
@@ -293,21 +316,34 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case <-w.ctx.Done():
 		}
 	}
-	return nil, nil, errStoppedWaiting
+}
+
+// stopSharing reports whether the claim that the caller has shared is now its own.
+func (w *waiter) stopSharing() (adopted bool) {
+	if c := w.shared; c != nil {
+		c.sharers = slices.DeleteFunc(c.sharers, func(other *waiter) bool { return other == w })
+	}
+	adopted, w.shared, w.adopted = w.adopted, nil, false
+	return adopted
+}
+
+// lookAt is for a caller that needs the record to exist, and waits behind another's claim. That may outlast a
+// delete, which then shows only in the version.
+func (w *waiter) lookAt(key string) error {
+	record, err := w.session.client.Get(w.ctx, key)
+	if w.ctx.Err() != nil {
+		return errStoppedWaiting
+	} else if err != nil {
+		return err
+	}
+	w.looked, w.written = true, record.Version > 0
+	return nil
 }
 
 // recallFor has the cell recall the record for a claim that is in its queue, whose lease then serves both callers.
 // Nothing takes that back while the claim waits. Unheeded is the claim's count until now: an event can overtake the answer.
 func (w *waiter) recallFor(earlier *claim, unheeded int) error {
 	s, outcome := w.session, make(chan error, 1)
-	// That claim may outlast a delete, which then shows only in the version.
-	record, err := s.client.Get(w.ctx, earlier.key)
-	if w.ctx.Err() != nil {
-		return errStoppedWaiting
-	} else if err != nil {
-		return err
-	}
-	w.written = w.written || record.Version > 0
 	go func() {
 		_, err := s.do(earlier.key, func(id uint64, _ bool) *kestrelv1.Operation {
 			request := &kestrelv1.AcquireRequest{Key: earlier.key, RequestId: id, IfExists: true, RecallFor: earlier.id}
@@ -337,7 +373,7 @@ func (w *waiter) recallFor(earlier *claim, unheeded int) error {
 func (w *waiter) send(key string) *claim {
 	s := w.session
 	c := &claim{
-		session: s, key: key, id: newRequestID(), waits: w.queue, isRequest: w.recall, recalls: w.recall, whole: w.recall,
+		session: s, key: key, id: newRequestID(), waits: w.queue, terms: w.terms, recalls: w.recall, whole: w.recall,
 		firm: w.queue || w.create != nil, outcome: make(chan error, 1), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = c, s.leases[key]
@@ -388,6 +424,11 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 	s.mu.Lock()
 	defer s.unlock()
 	w.patient = w.patient || c.wasQueued
+	if errors.Is(err, errStoppedWaiting) && c.queued() && len(c.sharers) > 0 {
+		// To cancel would send that caller to the back of the queue.
+		c.sharers[0].adopted = true
+		return nil, err
+	}
 	c.conclude(err)
 	if l := c.lease; l != nil && l.claim == nil {
 		// The controller has been told of the lease, even if the caller was just giving up.

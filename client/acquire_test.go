@@ -322,3 +322,51 @@ func TestARequestThatSharesAPlaceIsToldOfADelete(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAcquireIfExistsBehindAnotherOfItsSessionIsToldOfADelete(t *testing.T) {
+	for after, want := range map[uint64]error{0: client.ErrNotFound, 3: nil} {
+		playAlone(t, func(s *scene) {
+			s.a.locked(func() { s.a.readable, s.a.version = true, 3 })
+			queued := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
+			first := s.a.next()
+			first.queue(at(1, 10, 0))
+			outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key, client.IfExists()); return err })
+			s.a.expectNothing()
+			event := first.grantEvent(7)
+			event.Grant.Version = after
+			s.a.push(at(1, 10, 1), event)
+			s.is(<-queued, nil)
+			s.is(<-outcome, want)
+		})
+	}
+}
+
+func TestASecondAcquireKeepsThePlaceOfOneThatGivesUp(t *testing.T) {
+	for _, granted := range []bool{true, false} {
+		playAlone(t, func(s *scene) {
+			acquire := func() (<-chan error, context.CancelFunc) {
+				ctx, cancel := context.WithCancel(s.Context())
+				return start(func() error { _, err := s.session.Acquire(ctx, key); return err }), cancel
+			}
+			first, stopFirst := acquire()
+			place := s.a.next()
+			place.queue(at(1, 10, 0))
+			second, stopSecond := acquire()
+			defer stopSecond()
+			s.a.expectNothing()
+			stopFirst()
+			s.is(<-first, client.ErrRefused)
+			s.a.expectNothing()
+			if granted {
+				s.a.push(at(1, 10, 1), place.grantEvent(7))
+				s.is(<-second, nil)
+				return
+			}
+			stopSecond()
+			cancel := s.a.next()
+			s.holds(cancel.GetCancel().GetRequestId() == place.GetAcquire().GetRequestId(), "the place was not given up: %v", cancel)
+			cancel.succeed()
+			s.is(<-second, client.ErrRefused)
+		})
+	}
+}

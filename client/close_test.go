@@ -126,14 +126,28 @@ func TestCloseWaitsForAReleaseAndNoLeaseResumesAfterIt(t *testing.T) {
 
 // The cell knows nothing of a close's recall, and would take a released record out of its pool and bundle.
 func TestALeaseThatIsReleasedDuringACloseGoesWithIt(t *testing.T) {
+	releaseDuringClose(t, "p", func(*scene) {})
+}
+
+func TestALeaseThatIsReleasedDuringACloseGoesToTheNamedSuccessor(t *testing.T) {
+	releaseDuringClose(t, "", func(s *scene) {
+		s.a.locked(func() { s.a.drains = []error{nil} })
+		ctx, cancel := context.WithTimeout(s.Context(), time.Millisecond)
+		defer cancel()
+		s.is(s.session.DrainTo(ctx, "next"), client.ErrUnknown)
+	})
+}
+
+func releaseDuringClose(t *testing.T, pool string, before func(*scene)) {
 	var released chan error
-	play(t, client.Controller{Pool: "p", Work: func(ctx context.Context, lease *client.Lease) {
+	play(t, client.Controller{Pool: pool, Work: func(ctx context.Context, lease *client.Lease) {
 		<-ctx.Done()
 		released <- lease.Release(ctx)
 	}}, []string{"a:1"}, func(s *scene) {
 		released = make(chan error, 1)
 		time.Sleep(time.Second)
 		lease := s.inherit()
+		before(s)
 		closed := start(func() error { return s.session.Close(s.Context()) })
 		s.a.expectNothing()
 		s.is(<-released, client.ErrUnknown)
@@ -159,4 +173,23 @@ func TestEveryCloseReportsTheOutcomeOfTheFirst(t *testing.T) {
 			time.Sleep(takes)
 		})
 	}
+}
+
+func TestALeaseThatIsReleasedBehindARefusedHandoffGoesWithTheClose(t *testing.T) {
+	finished := func(ctx context.Context, _ *client.Lease) {
+		<-ctx.Done()
+		time.Sleep(4 * time.Second)
+	}
+	play(t, client.Controller{Pool: "p", Work: finished}, []string{"a:1"}, func(s *scene) {
+		time.Sleep(time.Second)
+		lease := s.inherit()
+		closed := start(func() error { return s.session.Close(s.Context()) })
+		synctest.Wait()
+		start(func() error { return lease.Handoff(s.Context(), "peer") })
+		handoff := s.a.next()
+		s.is(lease.Release(s.Context()), client.ErrFenced)
+		handoff.fail(kestrelv1.Failure_VERSION_MISMATCH)
+		s.a.expectNothing()
+		s.is(<-closed, nil)
+	})
 }

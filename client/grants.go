@@ -125,7 +125,7 @@ func (s *Session) revoked(ended *kestrelv1.Grant) {
 	if c := s.claims[key]; c != nil && ended.GetDeleted() && c.awaits(ended.RequestId) {
 		c.refused = true
 		c.conclude(failf(ErrNotFound, "%q was deleted", key))
-	} else if c != nil && c.id == ended.GetRequestId() && !c.isRequest {
+	} else if c != nil && c.id == ended.GetRequestId() && !c.terms.recall {
 		// The acquire keeps its place, and the requests that have used it ask again.
 		c.recalls = false
 		c.unheeded++

@@ -254,7 +254,7 @@ func (l *Lease) end(cause error) {
 
 // restore takes the lease up again after the cell has refused to end it.
 func (l *Lease) restore() {
-	if l.undecided = false; l.line == nil || l.session.ceased {
+	if l.undecided = false; l.line == nil || l.session.ceased || l.unwanted && l.goesWithClose() {
 		return
 	}
 	if l.unwanted {

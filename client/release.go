@@ -16,7 +16,8 @@ import (
 // Any other error is [ErrUnknown], and the library keeps trying.
 //
 // A recalled record passes on as the recall says, or to its pool if the request for it was withdrawn. While a
-// session with a pool closes, the record goes with the close, which is yet to come, and the error is [ErrUnknown].
+// session closes that has a pool, has called [Session.DrainTo] or was handed the record's bundle, the record goes
+// with the close, which is yet to come, and the error is [ErrUnknown].
 func (l *Lease) Release(ctx context.Context) error {
 	return l.leaveAndWait(ctx, "")
 }
@@ -71,8 +72,7 @@ func (l *Lease) leaveAndWait(ctx context.Context, to string) error {
 	if to == "" {
 		request = l.ownRelease()
 	}
-	if l.ended == nil && request.To == "" && s.closing && s.controller.Pool != "" {
-		// The cell knows nothing of this recall, and would take the record out of its pool and bundle.
+	if l.ended == nil && request.To == "" && l.goesWithClose() {
 		defer s.unlock()
 		l.leaveToPool()
 		return failf(ErrUnknown, "%q passes on when its session has closed", l.key)
@@ -104,6 +104,13 @@ func (l *Lease) leaveAndWait(ctx context.Context, to string) error {
 			interrupted = ctx.Done()
 		}
 	}
+}
+
+// goesWithClose reports whether a release must be left to the session's close. The cell knows nothing of that
+// recall, and would keep the record from its pool, bundle and successor. A bundle that was pushed may have a pool of its own.
+func (l *Lease) goesWithClose() bool {
+	s := l.session
+	return s.closing && (s.controller.Pool != "" || s.namedSuccessor || l.pushed && l.bundle != "")
 }
 
 // stopWaiting returns the outcome of a departure as far as it is known. Once that has been called

@@ -76,6 +76,8 @@ type Session struct {
 	events            []Event
 	notifying         bool
 	draining, closing bool
+	// namedSuccessor says that a cell may know of a successor that the controller has chosen.
+	namedSuccessor bool
 	// ceased says that a closing session has stopped waiting for its controller, whose leases are then over for good.
 	ceased bool
 	// cancelClose gives up the latest call that asked a node to close the session.
@@ -216,6 +218,9 @@ func (s *Session) DrainTo(ctx context.Context, successor string) error {
 		if err := checkSuccessor(successor); err != nil {
 			return err
 		}
+		s.mu.Lock()
+		s.namedSuccessor = true
+		s.unlock()
 	}
 	return s.client.drain(ctx, &kestrelv1.DrainRequest{Session: s.token, To: successor}, s.node, func() {
 		s.mu.Lock()

@@ -77,6 +77,16 @@ class ClusterTest(ClusterCase):
             self.assertRaises(kestrel.Held, request.result)
         call("Ownership/CloseSession", {"session": opened["session"]})
 
+    def test_a_released_record_does_not_return_after_a_request_that_gave_up(self) -> None:
+        lease = self.session("owner", pool="pool").acquire(self.key)
+        asker = self.session("asker", pool="pool")
+        asker._call("Acquire", key=self.key, request_id=1, queue=True, recall=True)
+        self.eventually(lambda: lease.recalled)
+        asker._call("Cancel", key=self.key, request_id=1)
+        lease.release()
+        record = self.client.get(self.key)
+        self.assertEqual((record.owner, record.fence), ("", lease.fence))
+
     def test_a_session_that_has_closed_can_be_closed_again(self) -> None:
         with kestrel.Session(self.client, "twice") as session:
             session.acquire(self.key)

@@ -408,7 +408,8 @@ func (x *Cursor) GetIdle() bool {
 type OpenSessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A secret of 16 to 128 bytes that names the session, good only with the same caller's
-	// certificate. If it is empty, the node chooses one.
+	// certificate. If it is empty, the node chooses one. Give each session a new one: with that of a closed
+	// one, an acquire that repeats a request ID is answered as a repeat.
 	Session string `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// The controller's name, without "@". Others know it as name@site.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`

@@ -249,13 +249,13 @@ class Session:
     def _release(self, fences: Mapping[str, int], to_pool: bool, declined: bool = False) -> None:
         """End leases of one bundle in one step. That one of them is over says nothing of the others."""
         left = list(fences.items())
+        # This client has no use for a record that comes back because its request has given up.
+        terms = {"to_pool": to_pool, "no_return": to_pool, "declined": declined}
         while left:
             (key, fence), *left = left
             with suppress(Fenced, NotFound, Invalid):
                 mates = [number for _, number in left]
-                self._call(
-                    "Release", key=key, fence=fence, to_pool=to_pool, declined=declined, bundle_fences=mates
-                )
+                self._call("Release", key=key, fence=fence, bundle_fences=mates, **terms)
                 return
 
     def _give_back(self, grants: Iterable[tuple[str, str, int]]) -> None:

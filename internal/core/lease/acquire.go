@@ -107,8 +107,9 @@ func (s *State) recallFor(waiting claim, key string) *wire.Result {
 		return failure(wire.Code_NOT_FOUND, "that acquire is not waiting for %q", key)
 	}
 	result, mine := &wire.Result{Attachment: waiting.Attachment, Newest: waiting.Newest}, r.queue[i]
-	if mine.recall = true; r.held() && !mine.recalls(r) {
-		result.Code, result.Owner = wire.Code_HELD, r.ownerName()
+	mine.recall = true
+	if holder := s.refusesRecall(r, mine); holder != nil {
+		result.Code, result.Owner = wire.Code_HELD, holder.name
 		return result
 	}
 	turn := s.turn(r, mine, i)
@@ -181,11 +182,13 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 
 // enqueue gives a place in the queue of a record that cannot be granted now, if it may.
 func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result) {
-	switch {
+	switch holder := s.refusesRecall(r, mine); {
 	case slices.ContainsFunc(r.queue, func(w waiter) bool { return w.claim == mine.claim }):
 		result.Code = wire.Code_QUEUED
-	case !queue || r.owner.session == mine.session || mine.recall && r.held() && !mine.recalls(r):
+	case !queue || r.owner.session == mine.session:
 		result.Code, result.Owner, result.AskAgain = wire.Code_HELD, r.ownerName(), r.owner.session == mine.session && s.current()
+	case holder != nil:
+		result.Code, result.Owner = wire.Code_HELD, holder.name
 	case len(r.queue) >= limits.QueueLength:
 		result.Code, result.Detail = wire.Code_FULL, "the record's queue is at its limit"
 	default:
@@ -199,7 +202,7 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 // turn is the place of a waiter that has so many before it. A request passes those of other pools: it would recall
 // the record for them, and could not recall it from them.
 func (s *State) turn(r *record, mine waiter, before int) int {
-	if s.format < replica.FormatWholeLots || !r.held() || !mine.recalls(r) {
+	if s.format < replica.FormatWholeLots || !mine.recallsFrom(s.holder(r)) {
 		return before
 	}
 	if i := slices.IndexFunc(r.queue[:before], func(w waiter) bool { return w.Controller.Pool != mine.Controller.Pool }); i >= 0 {
@@ -209,8 +212,35 @@ func (s *State) turn(r *record, mine waiter, before int) int {
 }
 
 // recalls reports whether the waiter may have a held record recalled.
-func (w waiter) recalls(r *record) bool {
-	return w.recall && w.Controller.Pool != "" && w.Controller.Pool == r.owner.Controller.Pool
+func (w waiter) recalls(r *record) bool { return w.recallsFrom(r.owner.session) }
+
+func (w waiter) recallsFrom(holder *session) bool {
+	return w.recall && holder != nil && w.Controller.Pool != "" && w.Controller.Pool == holder.Controller.Pool
+}
+
+// holder is the session that holds a record, or has released it and still holds the rest of its lot, or nil.
+func (s *State) holder(r *record) *session {
+	if r.held() {
+		return r.owner.session
+	}
+	if r.gathering && s.format >= replica.FormatWholeLots {
+		for _, mate := range r.mates() {
+			if mate.held() && mate.owner.id == r.lastOwner {
+				return mate.owner.session
+			}
+		}
+	}
+	return nil
+}
+
+// refusesRecall returns the holder from which a request may not recall a record, or nil.
+func (s *State) refusesRecall(r *record, w waiter) *session {
+	holder := s.holder(r)
+	// A session may ask for what it has released itself.
+	if !w.recall || w.recallsFrom(holder) || !r.held() && holder == w.session {
+		return nil
+	}
+	return holder
 }
 
 // inherits reports whether the waiter is one of a record's heirs.

@@ -219,10 +219,13 @@ func (s *State) leaveTo(c *session) {
 	}
 	p := s.newPlan(func(SessionID) bool { return true })
 	c.records.Ascend(func(r *record) bool {
-		if r.recalled {
-			return true
+		var lot []*record
+		if !r.recalled {
+			lot = p.newLot(r)
+		} else if s.returnsToOwner(r) {
+			lot = matching(s.leavingLot(r), s.returnsToOwner)
 		}
-		if lot := p.newLot(r); len(lot) > 0 {
+		if len(lot) > 0 {
 			next := p.bequeath(c, lot)
 			for _, mate := range lot {
 				mate.next = next

@@ -3,6 +3,7 @@ package lease
 import (
 	"slices"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -62,11 +63,7 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 		s.recall(r, succession{})
 	}
 	if release.NoReturn && release.ToPool && byOwner && s.current() {
-		for _, mate := range slices.Concat(lot, r.gathered(owner.id)) {
-			if mate.next.to == owner.id {
-				s.reindex(mate, func() { mate.next = succession{} })
-			}
-		}
+		s.forgoReturn(owner, slices.Concat(lot, r.gathered(owner.id)))
 	}
 	// A record that nobody asks for any more would return to its owner, who has no more use for it.
 	unasked := s.current() && !release.ToPool && r.next.to == owner.id && !slices.ContainsFunc(slices.Concat(lot, r.gathered(owner.id)), requested)
@@ -95,6 +92,24 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 		s.notify(owner, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: release.Fence})
 	}
 	return result
+}
+
+// forgoReturn keeps a lot that a request has recalled from going back to its owner, should that give up.
+func (s *State) forgoReturn(owner *session, lot []*record) {
+	lot = matching(lot, func(r *record) bool { return r.next.to == owner.id })
+	var next succession
+	if len(lot) > 0 && owner.Draining && s.format >= replica.FormatWholeLots {
+		// The drain has passed it over, since it was recalled already.
+		next = s.newPlan(func(SessionID) bool { return true }).bequeath(owner, lot)
+	}
+	for _, r := range lot {
+		s.reindex(r, func() {
+			// Failback is not for what its owner has given up unasked.
+			if r.next = next; r.origin == owner.name && !owner.Draining && s.format >= replica.FormatWholeLots {
+				r.origin = ""
+			}
+		})
+	}
 }
 
 // grantAgain gives an owner new leases of records that were pushed to it, and whose grants a move of
@@ -129,6 +144,15 @@ func (s *State) decline(r *record, fences []uint64) {
 		s.reindex(mate, func() { mate.pool, mate.formerPool = *mate.formerPool, nil })
 		s.outlastCancel(mate)
 	}
+}
+
+// returnsToOwner reports whether only a request has recalled a record, which its owner gets back if that gives up.
+func (s *State) returnsToOwner(r *record) bool {
+	owner := r.lastOwner
+	if r.owner.session != nil {
+		owner = r.owner.id
+	}
+	return s.format >= replica.FormatWholeLots && r.next.to != 0 && r.next.to == owner && !r.next.handed
 }
 
 func requested(r *record) bool {
@@ -191,19 +215,21 @@ func (s *State) forward(c, to *session) {
 // passOn gives records that move as one to whoever has asked for them all, or to their successor,
 // or to their queues and pool.
 func (s *State) passOn(lot []*record) {
-	if s.passToWaiter(lot) {
-		return
-	}
 	successor := s.sessions[lot[0].next.to]
 	if successor != nil && !s.mayHold(successor, lot...) {
 		successor = nil
+	}
+	// A request that has given up must have no effect, so those who could only wait go on waiting.
+	returns := successor != nil && s.returnsToOwner(lot[0]) && !slices.ContainsFunc(lot, requested)
+	if !returns && s.passToWaiter(lot) {
+		return
 	}
 	next, together := lot[0].next, s.holdsTogether(lot)
 	for _, r := range lot {
 		switch {
 		case successor == nil && together && r.pool != "":
 			s.leaveUnowned(r, true)
-		case successor == nil || awaited(r) && !next.handed && !together:
+		case successor == nil || awaited(r) && !next.handed && !together && !returns:
 			s.vacate(r, true)
 		case next.inherits:
 			s.inherit(r, successor)

@@ -53,11 +53,14 @@ func (s *State) takesWhole(w waiter, lot []*record) bool {
 
 // passToWaiter gives a lot to whoever has asked for all of it, if it is their turn. A request comes first.
 func (s *State) passToWaiter(lot []*record) bool {
-	together := s.holdsTogether(lot)
+	together, pool := s.holdsTogether(lot), s.requestingPool(lot)
+	eligible := func(w waiter) bool {
+		return (pool == "" || w.Controller.Pool == pool) && (!together || w.recall || s.takesWhole(w, lot))
+	}
 	// first finds the record whose next waiter matches, unless that is being handed off.
 	first := func(match func(waiter) bool) (waiter, bool) {
 		for _, r := range lot {
-			i := slices.IndexFunc(r.queue, func(w waiter) bool { return !together || w.recall || s.takesWhole(w, lot) })
+			i := slices.IndexFunc(r.queue, eligible)
 			if i >= 0 && match(r.queue[i]) {
 				return r.queue[i], !r.next.handed
 			}
@@ -73,6 +76,17 @@ func (s *State) passToWaiter(lot []*record) bool {
 		s.passLot(lot, w.session)
 	}
 	return found
+}
+
+// requestingPool is a lot's pool if one of that requests it, in whichever record's queue. The waiters of other pools must
+// then stand back, or the request would have recalled the lot for them.
+func (s *State) requestingPool(lot []*record) string {
+	for _, r := range lot {
+		if s.format >= replica.FormatWholeLots && slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall && w.Controller.Pool == r.pool }) {
+			return r.pool
+		}
+	}
+	return ""
 }
 
 // passLot gives a bundle to a waiter that takes it whole. The rest comes as in a handoff.

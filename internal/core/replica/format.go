@@ -24,8 +24,8 @@ const (
 	Format050
 	// FormatSuccessorsPool puts an inherited record in the pool of the successor that it is drained to.
 	FormatSuccessorsPool
-	// FormatWholeLots keeps a lot whole through a revoke or a cancel, puts a request before the waiters of other pools,
-	// tells one whose record has gone to another pool, and returns a declined record to its former pool.
+	// FormatWholeLots keeps a lot whole through a revoke or a cancel, and returns a declined record to its former pool.
+	// A request comes before other pools, is told if its record goes to one, and changes nothing if it gives up.
 	FormatWholeLots
 
 	// CurrentFormat is the one that this release writes, and the newest that it reads.

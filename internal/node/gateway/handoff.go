@@ -38,8 +38,8 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		return nil, invalidf("the owner's session gives up at most %d records of a bundle, to a controller or to their pool", limits.BundleRecords)
 	}
 	attempt := func(salt uint64) *route.Operation {
-		body := who.operation(request.RequestId)
-		if body.Id != 0 {
+		body := &wire.Operation{}
+		if who.signUnder(body, request.RequestId, request.Fence); body.Id != 0 {
 			body.Id += salt
 		}
 		body.Retry = request.Retry

@@ -84,3 +84,25 @@ func TestAnAcquireKeepsThePlaceThatARequestForAnotherPoolsRecordHasUsed(t *testi
 	require.NoError(t, stranger.awaitPush().Release(c.ctx))
 	require.Same(t, asker, <-granted)
 }
+
+func TestASessionThatHasTheTokenOfAClosedOneGetsNoneOfItsAnswers(t *testing.T) {
+	const token = "the secret of this job"
+	c := newCluster(t)
+	api := c.api("r0-s0", auth.Anyone)
+	for _, value := range []string{"first", "second"} {
+		_, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Session: token, Name: "job", TtlMs: uint32(limits.MaximumTTL.Milliseconds())})
+		require.NoError(t, err)
+		acquired, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: "east/a"})
+		require.NoError(t, err)
+		mutation := &kestrelv1.Mutation{Key: "east/a", Fence: acquired.Grant.Fence, Value: []byte(value), Sequence: 1}
+		_, err = api.Batch(c.ctx, &kestrelv1.BatchRequest{Session: token, RequestId: 1, Mutations: []*kestrelv1.Mutation{mutation}})
+		require.NoError(t, err)
+		_, err = api.Release(c.ctx, &kestrelv1.ReleaseRequest{Session: token, RequestId: 2, Key: "east/a", Fence: mutation.Fence})
+		require.NoError(t, err)
+		got, err := api.Get(c.ctx, &kestrelv1.GetRequest{Key: "east/a"})
+		require.NoError(t, err)
+		require.Equal(t, []string{value, ""}, []string{string(got.Record.Value), got.Record.Owner})
+		_, err = api.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: token})
+		require.NoError(t, err)
+	}
+}

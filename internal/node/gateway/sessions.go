@@ -74,6 +74,15 @@ func (c caller) sign(op *wire.Operation, requestID uint64) {
 	}
 }
 
+// signUnder is sign for an operation that needs a lease. The fence is part of its ID, so a session that has the
+// token of a closed one, and counts its requests alike, is not answered from that one's receipts.
+func (c caller) signUnder(op *wire.Operation, requestID, fence uint64) {
+	const spread = 0xd1342543de82ef95
+	if c.sign(op, requestID); op.Id != 0 {
+		op.Id += fence * spread
+	}
+}
+
 func noSession(why string) failure { return failf(kestrelv1.Failure_NO_SESSION, "%s", why) }
 
 var errNotOpen = noSession("the session is not open on this node")

@@ -63,7 +63,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 		}
 		w.batch.Mutations = append(w.batch.Mutations, mutation)
 	}
-	who.sign(&w.body, request.RequestId)
+	who.signUnder(&w.body, request.RequestId, w.first.Fence)
 	w.body.Retry, w.body.Kind, w.variant.Write = request.Retry, &w.variant, &w.batch
 	w.routed = route.Operation{Body: &w.body, Home: home, Deadline: deadline, LastAttempt: request.LastAttempt, Refusal: t.held.refusal(), Done: w.done}
 	return &w.routed
