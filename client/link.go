@@ -60,15 +60,28 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	n.control.Connect()
 	data, codec := kestrelv1.NewOwnershipClient(n.data), grpc.ForceCodecV2(kestrelv1.Codec{})
 	var opened *kestrelv1.OpenSessionResponse
+	isNew, atFirst := false, n.addr == s.client.listed[0]
 	err = s.tell(ctx, func() (err error) {
-		opened, err = data.OpenSession(ctx, s.openRequest())
+		request := s.openRequest()
+		if isNew = request.Site == ""; isNew && !atFirst {
+			request.OwnSite, request.OwnAddress = s.client.ownNode()
+		}
+		opened, err = data.OpenSession(ctx, request)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	if isNew && atFirst {
+		s.client.mu.Lock()
+		s.client.firstSite = opened.Site
+		s.client.mu.Unlock()
+	}
 	s.mu.Lock()
-	if s.site, s.readableKey = opened.Site, opened.ReadableKey; n.addr == s.client.listed[0] {
+	if isNew {
+		s.ownSite = opened.OwnSite
+	}
+	if s.site, s.readableKey = opened.Site, opened.ReadableKey; atFirst {
 		s.neighbours = opened.Neighbours
 	}
 	s.unlock()
@@ -91,6 +104,7 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 		Session:  s.token,
 		Name:     s.controller.Name,
 		Site:     s.site,
+		OwnSite:  s.ownSite,
 		TtlMs:    uint32(s.controller.TTL.Milliseconds()),
 		Pool:     s.controller.Pool,
 		Capacity: uint32(s.controller.Capacity),

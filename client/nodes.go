@@ -176,6 +176,13 @@ func (c *Client) passOver(failed *node) *node {
 	return c.current
 }
 
+// ownNode is what the client knows of its first listed node.
+func (c *Client) ownNode() (site, addr string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.firstSite, c.listed[0]
+}
+
 // listedAfter needs the lock.
 func (c *Client) listedAfter(n *node) *node {
 	return c.nodes[c.listed[(slices.Index(c.listed, n.addr)+1)%len(c.listed)]]

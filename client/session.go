@@ -45,6 +45,8 @@ type Session struct {
 	// ended lists the writes whose callers are told once mu is free.
 	ended, lastEnded *write
 	site             string
+	// ownSite is that of the first listed node, if another has opened the session.
+	ownSite string
 	// readableKey is one that the session's certificate covers, as its node last said.
 	readableKey string
 	leases      map[string]*Lease
@@ -124,7 +126,7 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		if err == nil {
 			if n != tried {
 				// The last node may know the token with another site, and would then refuse the session.
-				tried, s.token, s.site = n, rand.Text(), ""
+				tried, s.token, s.site, s.ownSite = n, rand.Text(), "", ""
 			}
 			if first, err = s.connect(ctx, n); err == nil {
 				go s.run(first)
@@ -167,7 +169,8 @@ func (s *Session) unlock() {
 	}
 }
 
-// Site is where the session was opened. Others know the controller as name@site.
+// Site is where the session was opened. Others know the controller as name@site. Failback and upgrades go by
+// the site of the client's first node, even if another had to open the session.
 func (s *Session) Site() string {
 	s.mu.Lock()
 	defer s.unlock()

@@ -11,8 +11,7 @@
 - **A gap in it,** shown by the developers (`cases/clients/session-opens-away-from-serving-node`): a session that opened in those 3 s had the neighbour's site, though the first node served.
   `Open` now tries that node first if it is connected. That costs a probe and a read, and at most 0.8 s or a quarter of the call's time.
   `TestASessionOpensAtTheFirstNodeAsSoonAsThatServes` failed before, and `TestAFirstNodeThatIsSlowToOpenASessionLeavesTheNeighbourItsTime` holds the limit.
-- **Left:** a session that opens while the first node does not serve has the other node's site, as `Session.Site` says (`clients/session-opened-away-misses-failback`, expected to fail).
-  The site in a name both tells controllers apart and says where to find one, and here the two differ. To wait for the first node would fail `Open` for as long as that is down.
+- A session that opens while the first node does not serve has the other node's site, as `Session.Site` says. [Failback and successors](bug-session-opened-away-misses-failback.md) go by the first node's.
 - **Tried and undone:** giving such a session the site of the first node, so that failback, successors and a site's drain would know it. A model-run test showed that this was worse.
   A standby took the name of a retired site and never inherited (`history/new-session-takes-retired-site`), and a handoff looked for its session near a dead node
   (`history/handoff-misses-session-opened-elsewhere`). `TestASessionHasTheSiteOfTheNodeThatOpenedIt` holds the rule.

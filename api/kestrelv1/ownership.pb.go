@@ -433,7 +433,12 @@ type OpenSessionRequest struct {
 	// for about two seconds past that node's last renewal. Opening it here again without this carries it here.
 	Guest bool `protobuf:"varint,11,opt,name=guest,proto3" json:"guest,omitempty"`
 	// A guest that has left this node, and stays only to hear of what was under way. Its connection makes way for others.
-	Parting       bool `protobuf:"varint,12,opt,name=parting,proto3" json:"parting,omitempty"`
+	Parting bool `protobuf:"varint,12,opt,name=parting,proto3" json:"parting,omitempty"`
+	// For a new session that opens here because its controller's own node does not serve: that node's site, or failing
+	// that its address. The session then has this node's site, but stands for its name at that one in failback and as a
+	// successor. When carrying a session, `own_site` is what it was first given.
+	OwnSite       string `protobuf:"bytes,13,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
+	OwnAddress    string `protobuf:"bytes,14,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +557,20 @@ func (x *OpenSessionRequest) GetParting() bool {
 	return false
 }
 
+func (x *OpenSessionRequest) GetOwnSite() string {
+	if x != nil {
+		return x.OwnSite
+	}
+	return ""
+}
+
+func (x *OpenSessionRequest) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
+	}
+	return ""
+}
+
 type OpenSessionResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Session         string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -563,7 +582,9 @@ type OpenSessionResponse struct {
 	// Those of the alternatives that are near enough to renew through while this node is late.
 	Neighbours []string `protobuf:"bytes,6,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	// A key that the caller may read, if the node knows of one. A Get of it shows whether a node reaches a cell.
-	ReadableKey   string `protobuf:"bytes,7,opt,name=readable_key,json=readableKey,proto3" json:"readable_key,omitempty"`
+	ReadableKey string `protobuf:"bytes,7,opt,name=readable_key,json=readableKey,proto3" json:"readable_key,omitempty"`
+	// Empty unless it is known, and another than `site`.
+	OwnSite       string `protobuf:"bytes,8,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +664,13 @@ func (x *OpenSessionResponse) GetNeighbours() []string {
 func (x *OpenSessionResponse) GetReadableKey() string {
 	if x != nil {
 		return x.ReadableKey
+	}
+	return ""
+}
+
+func (x *OpenSessionResponse) GetOwnSite() string {
+	if x != nil {
+		return x.OwnSite
 	}
 	return ""
 }
@@ -3910,7 +3938,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xd6\x02\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\x92\x03\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3924,7 +3952,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bdraining\x18\n" +
 	" \x01(\bR\bdraining\x12\x14\n" +
 	"\x05guest\x18\v \x01(\bR\x05guest\x12\x18\n" +
-	"\aparting\x18\f \x01(\bR\aparting\"\xed\x01\n" +
+	"\aparting\x18\f \x01(\bR\aparting\x12\x19\n" +
+	"\bown_site\x18\r \x01(\tR\aownSite\x12\x1f\n" +
+	"\vown_address\x18\x0e \x01(\tR\n" +
+	"ownAddress\"\x88\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -3934,7 +3965,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"neighbours\x18\x06 \x03(\tR\n" +
 	"neighbours\x12!\n" +
-	"\freadable_key\x18\a \x01(\tR\vreadableKey\"\xca\x01\n" +
+	"\freadable_key\x18\a \x01(\tR\vreadableKey\x12\x19\n" +
+	"\bown_site\x18\b \x01(\tR\aownSite\"\xca\x01\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

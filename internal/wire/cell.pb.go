@@ -958,7 +958,9 @@ type Controller struct {
 	// Whether records that this name@site lost should gradually return to it.
 	Failback bool `protobuf:"varint,5,opt,name=failback,proto3" json:"failback,omitempty"`
 	// The session inherits, and is handed, only keys with one of these prefixes. Empty means any key.
-	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The site of the controller's own node, if the session had to be opened at another.
+	OwnSite       string `protobuf:"bytes,7,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1035,13 @@ func (x *Controller) GetPrefixes() []string {
 		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *Controller) GetOwnSite() string {
+	if x != nil {
+		return x.OwnSite
+	}
+	return ""
 }
 
 // Acquire creates the record and attaches the session if need be. A direct grant comes only in
@@ -5631,7 +5640,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"negotiable\x18\t \x01(\bR\n" +
 	"negotiableB\x13\n" +
-	"\x11_expected_version\"\x97\x01\n" +
+	"\x11_expected_version\"\xb2\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5639,7 +5648,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xed\x02\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12\x19\n" +
+	"\bown_site\x18\a \x01(\tR\aownSite\"\xed\x02\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +

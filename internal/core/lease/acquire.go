@@ -90,7 +90,7 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 		s.reindex(mate, func() {
 			mate.commit()
 			if mate.origin, mate.acquired, mate.inherited = "", 0, false; mate.owner.Controller.Failback {
-				mate.origin = mate.owner.name
+				mate.origin = mate.owner.origin
 			}
 		})
 	}

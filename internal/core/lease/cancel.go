@@ -13,7 +13,7 @@ import (
 func (s *State) grantLabelled(r *record, to claim, how way, label string) {
 	before := &wire.Before{Pool: r.pool, Bundle: r.bundle, LastOwner: uint64(r.lastOwner)}
 	// A caller that is told of a failure must not get the record by failback either.
-	if r.origin != "" && r.origin != to.name {
+	if r.origin != "" && r.origin != to.origin {
 		before.Origin, before.Acquired = r.origin, r.originAcquire()
 	}
 	if r.owner.session != nil && r.bundle != "" {

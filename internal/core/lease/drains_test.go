@@ -136,3 +136,17 @@ func TestAnInheritedRecordJoinsThePoolOfAChosenSuccessor(t *testing.T) {
 		require.Equal(t, []string{"d@site", want}, []string{c.read("h/1").Owner, c.read("h/1").Pool})
 	}
 }
+
+func TestNothingFailsBackToASessionWhoseOwnSiteIsOffDuty(t *testing.T) {
+	c := newCell(t)
+	c.take(1, "h/a")
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+	away := standBy(27, 0)
+	described := away.GetAttach().Controller
+	described.Site, described.OwnSite = "neighbour", described.Site
+	c.ok(away)
+	for undo, recalls := range []int{0, 1} {
+		c.ok(&wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: "site", OffDuty: true, Undo: undo == 1}}})
+		require.Len(t, c.PlanRecalls(10, anyone, anyone), recalls)
+	}
+}

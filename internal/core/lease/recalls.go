@@ -30,11 +30,17 @@ func (s *State) PlanRecalls(limit int, ready, steady func(SessionID) bool) []*wi
 	for _, c := range s.attached {
 		if c.Draining {
 			p.drain(c, limit-c.recalled)
-		} else if displaced := s.displaced[c.name]; displaced != nil && c.Controller.Failback && ready(c.id) && steady(c.id) {
+		} else if displaced := s.displaced[c.origin]; displaced != nil && s.takesBack(c) && ready(c.id) && steady(c.id) {
 			p.failBack(c, displaced, limit)
 		}
 	}
 	return p.recalls
+}
+
+// takesBack reports whether records may fail back to a session. A site's drain does not reach those of its
+// controllers that had to open elsewhere, but must not be undone by them.
+func (s *State) takesBack(c *session) bool {
+	return c.Controller.Failback && !c.Draining && (c.Controller.OwnSite == "" || !slices.Contains(s.saved.OffDuty, c.Controller.OwnSite))
 }
 
 // newLot returns a held record's lot, or nil if the plan has met it before.
@@ -126,7 +132,7 @@ func (s *State) applyRecall(recall *wire.Recall) {
 	case r == nil || !r.home.serving() || r.fence != Fence(recall.Fence):
 	case r.held():
 		s.recall(r, next)
-	case s.current() && r.orphan && to != nil && to.name == r.origin && to.Controller.Failback && !to.Draining:
+	case s.current() && r.orphan && to != nil && to.origin == r.origin && s.takesBack(to):
 		// An orphan fails back with nobody to ask.
 		if lot := r.unownedLot(); s.mayHold(to, lot...) {
 			for _, mate := range lot {
@@ -144,7 +150,7 @@ func (s *State) successorOf(c *session) *session {
 	return nil
 }
 
-func (c *session) replacedBy(successor *session) bool { return c.Chosen || successor.name == c.name }
+func (c *session) replacedBy(successor *session) bool { return c.Chosen || c.sameController(successor) }
 
 // bequeath gives a lot to a leaving session's successor, if that can take it. One that takes the
 // session's place holds each record as the session did.

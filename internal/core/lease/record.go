@@ -99,7 +99,7 @@ func byFence() *recordTree {
 func (r *record) held() bool { return r.owner.session != nil && !r.owner.ended }
 
 func (r *record) displaced() bool {
-	return r.origin != "" && (r.orphan || r.held() && r.owner.name != r.origin)
+	return r.origin != "" && (r.orphan || r.held() && r.owner.origin != r.origin)
 }
 
 // originAcquire is the acquire that last decided the record's pool and origin, or zero.
@@ -222,7 +222,7 @@ func (s *State) unlink(r *record) {
 			delete(s.pools, r.pool)
 		}
 	}
-	if r.origin == "" || !r.orphan && (r.owner.session == nil || r.owner.name == r.origin) {
+	if r.origin == "" || !r.orphan && (r.owner.session == nil || r.owner.origin == r.origin) {
 		return
 	}
 	if displaced := s.displaced[r.origin]; displaced != nil {
@@ -253,7 +253,7 @@ func (s *State) grant(r *record, to claim, how way) {
 func (s *State) startLease(r *record, to claim, how way) {
 	s.reindex(r, func() {
 		// A failover and the failback after it leave the record owed to the same acquire.
-		if s.disown(r); to.acquire != 0 || how == passed && to.name != r.origin {
+		if s.disown(r); to.acquire != 0 || how == passed && to.origin != r.origin {
 			r.commit()
 			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && !s.legacy()
 		}
@@ -274,7 +274,7 @@ func (s *State) startLease(r *record, to claim, how way) {
 			return
 		}
 		if r.origin = ""; to.Controller.Failback {
-			r.origin = to.name
+			r.origin = to.origin
 		}
 	})
 }

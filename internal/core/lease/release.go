@@ -105,7 +105,7 @@ func (s *State) forgoReturn(owner *session, lot []*record) {
 	for _, r := range lot {
 		s.reindex(r, func() {
 			// Failback is not for what its owner has given up unasked.
-			if r.next = next; r.origin == owner.name && !owner.Draining && s.format >= replica.FormatWholeLots {
+			if r.next = next; r.origin == owner.origin && !owner.Draining && s.format >= replica.FormatWholeLots {
 				r.origin = ""
 			}
 		})
@@ -184,7 +184,7 @@ func (s *State) Namesake(id SessionID, ready func(SessionID) bool) (newest Sessi
 	}
 	after := c.Attachment
 	for _, other := range s.attached {
-		if other.name == c.name && other.Attachment > after && ready(other.id) {
+		if c.sameController(other) && other.Attachment > after && ready(other.id) {
 			newest, after = other.id, other.Attachment
 		}
 	}
@@ -273,7 +273,7 @@ func (s *State) takeFrom(owner *session, records ...*record) {
 	}
 	for _, r := range records {
 		s.reindex(r, func() {
-			if r.takenFrom = owner.id; r.origin == owner.name {
+			if r.takenFrom = owner.id; r.origin == owner.origin {
 				r.origin = ""
 			}
 			if r.next.to == owner.id {

@@ -21,6 +21,8 @@ type session struct {
 	id SessionID
 	// name is name@site, and topic what its stream's readers wait for.
 	name, topic string
+	// origin is the name under which records fail back to it.
+	origin string
 	// described holds the fields of a Session that seldom or never change, since every renewal asks for them.
 	described Session
 	ended     bool
@@ -49,7 +51,8 @@ type session struct {
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
 	return &session{
-		SavedSession: saved, id: id, name: fullName(saved.Controller), topic: sessionTopic(id), listedSince: saved.Attachment,
+		SavedSession: saved, id: id, name: fullName(saved.Controller), origin: saved.Controller.Origin(), topic: sessionTopic(id),
+		listedSince: saved.Attachment,
 		described: Session{
 			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
 			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
@@ -65,6 +68,11 @@ func fullName(controller *wire.Controller) string {
 
 // named reports whether the session is meant by "name" or "name@site".
 func (c *session) named(name string) bool { return name == c.name || name == c.Controller.Name }
+
+// sameController reports whether two sessions are of one controller.
+func (c *session) sameController(other *session) bool {
+	return c.name == other.name || c.origin == other.origin
+}
 
 // waitingIn lists the session's acquires that are queued in a home.
 func (c *session) waitingIn(home string) []uint64 {

@@ -162,7 +162,7 @@ func (s *session) member(now time.Time) *wire.PoolMember {
 	home, _ := s.server.config.Caller.Table().Home(s.controller.Site)
 	member := &wire.PoolMember{Pool: s.controller.Pool, Capacity: uint32(s.capacity), HomeCell: uint64(home), Plan: encodePlan(s.who.session, s.plan)}
 	if s.controller.Failback {
-		member.Origin = s.controller.Name + "@" + s.controller.Site
+		member.Origin = s.controller.Origin()
 	}
 	member.Prefixes = s.certified.Load().GetPrefixes()
 	for _, l := range s.links {

@@ -115,6 +115,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		TtlMs:    cmp.Or(request.TtlMs, uint32(limits.DefaultTTL.Milliseconds())),
 		Pool:     request.Pool,
 		Failback: request.Failback,
+		OwnSite:  g.ownSite(request),
 	}
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
@@ -140,12 +141,26 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	return &kestrelv1.OpenSessionResponse{
 		Session:         who.token,
 		Site:            controller.Site,
+		OwnSite:         controller.OwnSite,
 		TtlMs:           controller.TtlMs,
 		RenewalPeriodMs: uint32(limits.RenewalPeriod.Milliseconds()),
 		Alternatives:    g.alternatives(),
 		Neighbours:      g.neighbours(),
 		ReadableKey:     readableKey(who.Identity, controller.Site, g.config.Caller.Table()),
 	}, nil
+}
+
+// ownSite is the site for which this node stands in as it opens a session, or empty. One that has been retired does not count.
+func (g *Server) ownSite(request *kestrelv1.OpenSessionRequest) string {
+	if request.Site != "" || request.OwnSite+request.OwnAddress == "" {
+		return request.OwnSite
+	}
+	for site := range g.config.Topology().Sites() {
+		if site.Name != g.config.Site && (site.Name == request.OwnSite || request.OwnSite == "" && site.Addr == request.OwnAddress) {
+			return site.Name
+		}
+	}
+	return ""
 }
 
 func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kestrelv1.OpenSessionRequest) error {
@@ -166,7 +181,7 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 	}
 	problems := []error{
 		limits.Name("controller name", controller.Name), limits.Name("site", controller.Site), limits.Name("pool", controller.Pool),
-		limits.TTL(time.Duration(controller.TtlMs) * time.Millisecond),
+		limits.Name("site", controller.OwnSite), limits.TTL(time.Duration(controller.TtlMs) * time.Millisecond),
 	}
 	for _, home := range request.MovingHomes {
 		problems = append(problems, limits.Name("home", home))

@@ -32,7 +32,7 @@ func (g *Server) findSuccessor(leaving *wire.Leaver, name string) *session {
 			if s.named(name) && s.meets(own) {
 				named = append(named, s)
 			}
-		case own.Pool == "" || its.Pool != own.Pool || its.Site != own.Site:
+		case own.Pool == "" || its.Pool != own.Pool || !its.SharesSite(own):
 		case its.Name == own.Name && s.who.name == leaving.Identity && (heir || its.Failback):
 			named = append(named, s)
 		case heir && s.meets(own):
@@ -98,7 +98,7 @@ func (g *Server) prepareSuccessor(ctx context.Context, s *session, name string, 
 // inviteSuccessor has the node of a session's own site prepare its successor, unless that is this one. It returns
 // zero if there is none, or that node is silent.
 func (g *Server) inviteSuccessor(ctx context.Context, leaving *wire.Leaver, name string) (successor uint64) {
-	site := leaving.Controller.Site
+	site := leaving.Controller.BaseSite()
 	_, known := g.config.Topology().Site(site)
 	if !known || site == g.config.Site || name == "" && (leaving.Controller.Pool == "" || len(leaving.Cells) == 0) {
 		return 0

@@ -1,7 +1,10 @@
 package gateway_test
 
 import (
+	"context"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,4 +63,41 @@ func TestASessionClosesAtANeighbourThoughItsOwnNodeIsGone(t *testing.T) {
 	_, err := neighbour.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: session})
 	require.NoError(t, err)
 	require.Equal(t, "east/a", heir.awaitPush().Key())
+}
+
+// openAway opens a session through a client whose first node, that of r0-s1, does not answer yet.
+func (c *cluster) openAway(spec client.Controller) *client.Session {
+	first := c.nodes["r0-s1"].addr
+	library, err := client.Dial([]string{first, c.nodes["r0-s0"].addr}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == first {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { library.Close() })
+	spec.TTL = limits.MaximumTTL
+	session, err := library.Open(c.ctx, spec)
+	require.NoError(c.t, err)
+	require.Equal(c.t, "r0-s0", session.Site())
+	return session
+}
+
+func TestASessionThatOpensAtANeighbourTakesItsPredecessorsPlace(t *testing.T) {
+	c := newCluster(t)
+	meter := client.Controller{Name: "meter", Pool: "pool", Failback: true}
+	earlier := c.open(c.nodes["r0-s1"].addr, meter)
+	earlier.hold("east/a", "value")
+	require.NoError(t, earlier.Close(c.ctx))
+
+	away := c.openAway(meter)
+	require.Eventually(t, func() bool { return len(away.Leases()) == 1 }, patience, 10*time.Millisecond, "the record has not failed back")
+
+	// Without a capacity or a failback of its own, it can get a further record only as a successor.
+	plain := c.openAway(client.Controller{Name: "gauge", Pool: "pool"})
+	_, err := plain.TryAcquire(c.ctx, "east/b")
+	require.NoError(t, err)
+	upgraded := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "gauge", Pool: "pool", Failback: true})
+	require.NoError(t, plain.Close(c.ctx))
+	require.Equal(t, "east/b", upgraded.awaitPush().Key())
 }
