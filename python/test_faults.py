@@ -219,6 +219,13 @@ class FaultTest(ClusterCase):
             lease = request.result(30)
             self.assertCountEqual([one.key for one in (lease, *lease.mates)], keys)
 
+    def test_a_release_goes_on_though_the_process_is_out_of_descriptors(self) -> None:
+        lease = self.session("owner").acquire(self.key)
+        with mock.patch("selectors.DefaultSelector", side_effect=OSError("too many open files")):
+            with suppress(kestrel.Unknown):
+                lease.release()
+            self.eventually(lambda: not self.client.get(self.key).owner)
+
     def test_an_acquire_waits_for_the_sessions_own_release(self) -> None:
         session = self.session("owner", self.proxy.client)
         for wait in True, False:

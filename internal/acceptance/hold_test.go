@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	system "github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/require"
@@ -151,3 +152,19 @@ func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 
 // ignoresHangUps is true under nohup, whose setting the holders inherit.
 var ignoresHangUps = signal.Ignored(syscall.SIGHUP)
+
+func TestARecalledHoldExitsAsFencedThoughItsLeaseIsInDoubt(t *testing.T) {
+	t.Parallel()
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{1}})
+	u := user{t, cluster, cluster.Sites[0].Name + "/stubborn"}
+	// Doubt begins before the program is killed, and the node never says that the lease is lost.
+	script := `trap '' TERM; "$0" put "$KESTREL_RECORD" hello --fence "$KESTREL_FENCE" >/dev/null; while :; do sleep 0.1; done`
+	holder, _ := u.hold(0, "--ttl", 3*time.Second, "--", "sh", "-c", script, launchtest.Binary(u))
+	c := u.dial(0)
+	u.eventually("the program runs", func() bool { return len(u.record(c, u.key).Value) > 0 })
+	u.kestrel(0, "revoke", u.key).exits(0)
+	holder.event("recalled")
+	require.NoError(t, syscall.Kill(cluster.Sites[0].PID(), syscall.SIGSTOP))
+	defer func() { require.NoError(t, syscall.Kill(cluster.Sites[0].PID(), syscall.SIGCONT)) }()
+	holder.exits(3)
+}

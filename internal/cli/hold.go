@@ -197,7 +197,7 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 				_ = h.printEvent(event.Kind, lease)
 			}
 		case <-exited:
-			if state := lease.Err(); state != nil && !errors.Is(state, client.ErrDoubt) {
+			if state := lease.Err(); h.program.Recalled() || state != nil && !errors.Is(state, client.ErrDoubt) {
 				exited = nil
 				continue
 			}

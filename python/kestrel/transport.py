@@ -118,9 +118,13 @@ def cut_short(error: Error) -> bool:
 
 
 def _hung_up(connection: http.client.HTTPConnection) -> bool:
-    with selectors.DefaultSelector() as selector:
-        selector.register(connection.sock, selectors.EVENT_READ)
-        return bool(selector.select(0))
+    try:
+        with selectors.DefaultSelector() as selector:
+            selector.register(connection.sock, selectors.EVENT_READ)
+            return bool(selector.select(0))
+    except OSError:
+        # The selector needs a descriptor. Closing this connection frees one for the next.
+        return True
 
 
 def _close_all(idle: _Idle) -> None:

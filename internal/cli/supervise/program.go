@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,6 +62,8 @@ type Program struct {
 	mu     sync.Mutex
 	orders *gob.Encoder
 	lease  *client.Lease
+	// recalled says that the program has been told to stop for a recall.
+	recalled atomic.Bool
 }
 
 // New prepares a command with this process's standard streams and environment, and the added
@@ -146,6 +149,9 @@ func (p *Program) Run(lease *client.Lease) {
 		// The clock is read first, so that a pause between the readings makes the deadline earlier.
 		began, left := now(), max(time.Until(lease.Deadline()), 0)
 		state := lease.Err()
+		if errors.Is(state, client.ErrRecalled) {
+			p.recalled.Store(true)
+		}
 		p.send(order{
 			Until: began + left,
 			Stop:  errors.Is(state, client.ErrRecalled),
@@ -177,3 +183,6 @@ func (p *Program) send(o order) {
 	_ = p.guard.Signal(syscall.SIGCONT)
 	_ = p.orders.Encode(o)
 }
+
+// Recalled reports whether a recall has stopped the program. The lease's own error hides that while it is in doubt.
+func (p *Program) Recalled() bool { return p.recalled.Load() }
