@@ -96,10 +96,10 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 		born := slices.Repeat([]clock.Time{called}, len(part))
 		for i, host := range part {
 			if !host.Measured.IsZero() {
-				born[i] = called.Add(-min(max(at.Sub(host.Measured), 0), time.Hour))
+				born[i] = called.Add(-min(max(at.Sub(host.Measured), at.Round(0).Sub(host.Measured), 0), time.Hour))
 			}
 		}
-		accepted, err := c.report(ctx, &tries, place, part, born)
+		accepted, err := c.report(ctx, &tries, place, part, func() []clock.Time { return predate(born, time.Since(at.Round(0))-clock.Now().Sub(called)) })
 		if err != nil {
 			return err
 		}
@@ -113,9 +113,19 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	return nil
 }
 
-func (c *Client) report(ctx context.Context, tries *attempts, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
+// predate allows for a time in which the date has run on and the machine's clock has not, as in a freeze.
+func predate(born []clock.Time, lost time.Duration) []clock.Time {
+	born = slices.Clone(born)
+	for i := range born {
+		born[i] = born[i].Add(-min(max(lost, 0), time.Hour))
+	}
+	return born
+}
+
+// report asks for born at each attempt, since the reading that dates one may be from after a freeze.
+func (c *Client) report(ctx context.Context, tries *attempts, place order, hosts []HostReport, born func() []clock.Time) (accepted bool, err error) {
 	for attempt := 0; attempt < reportAttempts && !accepted && err == nil; attempt++ {
-		accepted, err = c.offer(ctx, tries, place, hosts, born)
+		accepted, err = c.offer(ctx, tries, place, hosts, born())
 	}
 	return accepted, err
 }
@@ -243,7 +253,7 @@ func (n *nodeClock) observe(given *kestrelv1.NodeClock, response *kestrelv1.Repo
 		n.peer = clock.Peer{}
 	}
 	n.heard, n.takesCompact = clock.Now(), response.TakesCompact
-	n.peer.Observe(clock.Epoch(reading.GetEpoch()), clock.FromMicroseconds(reading.GetMicroseconds()), n.heard)
+	n.peer.Follow(clock.Epoch(reading.GetEpoch()), clock.FromMicroseconds(reading.GetMicroseconds()), n.heard)
 }
 
 // date gives a request readings that the node's clock had passed at some local times, if it knows any.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // reportedNode keeps the last request that had hosts. While it is deaf it answers none.
@@ -172,4 +173,18 @@ func TestAClientThatCallsSeldomLearnsThatItsNodeIsBack(t *testing.T) {
 		defer c.nodeClock.Unlock()
 		return len(c.nodeClock.failing) == 0
 	}, 30*time.Second, 50*time.Millisecond)
+}
+
+func TestAReportIsNotDatedAnewByANodeThatRestartedDuringAFreeze(t *testing.T) {
+	var n nodeClock
+	hear := func(epoch uint32, reading time.Duration) {
+		n.observe(nil, &kestrelv1.ReportResponse{Clock: &kestrelv1.NodeClock{Epoch: epoch, Microseconds: reading.Microseconds()}})
+	}
+	hear(1, time.Hour)
+	born := clock.Now() - 1
+	hear(2, 2*time.Hour)
+	request := &kestrelv1.ReportRequest{}
+	n.date(request, []clock.Time{born})
+	require.EqualValues(t, 2, request.Clock.Epoch)
+	require.Less(t, request.Clock.Microseconds, (90 * time.Minute).Microseconds())
 }

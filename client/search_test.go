@@ -19,6 +19,8 @@ type agedNode struct {
 	ages      map[string]time.Duration
 	coveredMs uint32
 	truncated bool
+	// tooOld says that the node has left out a match for its age.
+	tooOld bool
 }
 
 func (n agedNode) Search(_ *kestrelv1.SearchRequest, stream grpc.ServerStreamingServer[kestrelv1.SearchPage]) error {
@@ -26,8 +28,12 @@ func (n agedNode) Search(_ *kestrelv1.SearchRequest, stream grpc.ServerStreaming
 	for id, age := range n.ages {
 		rows = append(rows, table.Row{ID: id, Site: "s", Born: clock.Time(-age)})
 	}
+	coverage := []*kestrelv1.Coverage{{Region: "r", AgeMs: n.coveredMs}}
+	if n.tooOld {
+		coverage = append(coverage, &kestrelv1.Coverage{Region: "r", Gap: kestrelv1.Coverage_TOO_OLD})
+	}
 	return stream.Send(&kestrelv1.SearchPage{Compact: table.Encode(rows, 0), Summary: &kestrelv1.SearchSummary{
-		Truncated: n.truncated, Coverage: []*kestrelv1.Coverage{{Region: "r", AgeMs: n.coveredMs}},
+		Truncated: n.truncated, Coverage: coverage,
 	}})
 }
 
@@ -42,6 +48,10 @@ func TestTheLibraryMakesTheLastCut(t *testing.T) {
 		"an old report is dropped":       {agedNode{ages: mixed}, Query{}, nil},
 		"old coverage is a gap":          {agedNode{ages: young, coveredMs: 3001}, Query{}, []string{"r"}},
 		"a limit that the cut has unmet": {agedNode{ages: mixed, truncated: true}, Query{Limit: 2}, []string{"*"}},
+		"a better match past the maximum age": {
+			agedNode{ages: map[string]time.Duration{"young": 0}, tooOld: true}, Query{MaxAge: 2 * time.Second, Limit: 1, OrderBy: "cpu"}, []string{"r"},
+		},
+		"any match will do": {agedNode{ages: young, tooOld: true}, Query{MaxAge: 2 * time.Second, Limit: 1}, nil},
 		"a match past the maximum age": {
 			agedNode{ages: map[string]time.Duration{"young": 0, "older": 2001 * time.Millisecond}}, Query{MaxAge: 2 * time.Second}, []string{"s"},
 		},

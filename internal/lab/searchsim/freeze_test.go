@@ -299,3 +299,35 @@ func TestARegionThatFrozeForLessLongDoesNotEndTheWaitForTheOthers(t *testing.T) 
 	s.Run(gossip.Deadline / 10)
 	require.Empty(t, s.await(t, "r0-s1", request).Rows)
 }
+
+func TestWitnessesThatRestartedDuringAFreezeCannotVouchForTheTimeThatTheyTookFromIt(t *testing.T) {
+	const freeze = 30 * time.Second
+	for _, uptime := range []time.Duration{time.Second, 20 * time.Second} {
+		for _, asked := range []int{1, 4} {
+			s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+			frozen, r := s.Sites[:3], s.newRack("host", 5, s.Sites[0])
+			s.Run(time.Minute)
+			r.at = nil
+			split(1, frozen)
+			for _, site := range frozen {
+				s.Freeze(site, freeze, true)
+			}
+			s.Run(freeze - uptime)
+			for _, site := range s.Sites[3:] {
+				s.Restart(site)
+			}
+			s.Run(uptime)
+			split(0, frozen)
+			answers := 0
+			for range 60 {
+				s.Ask(s.Sites[asked], &kestrelv1.SearchRequest{Regions: []string{"r0"}}, func(answer Answer) {
+					answers++
+					require.Empty(t, answer.Rows, "up for %v, asked at %d", uptime, asked)
+				})
+				s.Run(100 * time.Millisecond)
+			}
+			s.Run(10 * time.Second)
+			require.Equal(t, 60, answers)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
 )
@@ -60,4 +61,26 @@ func TestASecondMachineOfASiteHidesNoHost(t *testing.T) {
 		}
 	}
 	require.Empty(t, s.Check(0, 0).Examples)
+}
+
+func TestTheHostsOfARetiredSiteAreAwaitedUntilTheyAreHeard(t *testing.T) {
+	for victim := 1; victim < 6; victim++ {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 6)})
+		other, retired := s.Sites[0], s.Sites[victim]
+		r := s.newRack("host", 5, retired)
+		s.Run(10 * time.Second)
+		retired.Side = 1
+		for _, site := range s.Sites {
+			if site != retired {
+				s.forget(site.Name, func(site *topology.Site) bool { return site.Name == retired.Name })
+			}
+		}
+		for range 60 {
+			s.Run(time.Second)
+			require.NotEmpty(t, s.await(t, other.Name, &kestrelv1.SearchRequest{}).Missing)
+		}
+		r.at = other
+		s.Run(10 * time.Second)
+		require.Empty(t, missing(s.await(t, other.Name, &kestrelv1.SearchRequest{})))
+	}
 }

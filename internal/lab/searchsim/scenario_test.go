@@ -113,12 +113,21 @@ func TestTheRosterCanChange(t *testing.T) {
 	s.Kill(s.Site("r1-s5"))
 	for _, c := range []struct {
 		fleet   *topology.Topology
+		wait    time.Duration
 		missing []string
-	}{{topology.New(regions), nil}, {whole, []string{"r1/r1-s5 SILENT"}}} {
+	}{
+		// The site's hosts are alive. That an operator calls them gone does not end the time in which they could move.
+		{topology.New(regions), 2 * time.Second, []string{"/ OTHER_SITES"}},
+		{topology.New(regions), 6500 * time.Millisecond, nil},
+		{whole, 2 * time.Second, []string{"r1/r1-s5 SILENT"}},
+	} {
 		for _, site := range s.Sites {
-			s.step(site, func(now clock.Time) { site.Node.SetTopology(c.fleet, now) })
+			s.step(site, func(now clock.Time) {
+				site.Node.SetTopology(c.fleet, now)
+				site.kestrel().ForgetSilent(now)
+			})
 		}
-		s.Run(2 * time.Second)
+		s.Run(c.wait)
 		answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{})
 		require.Equal(t, c.missing, missing(answer))
 		require.Len(t, answer.Rows, 110)

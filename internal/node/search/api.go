@@ -339,14 +339,14 @@ func (s *Service) summarise(q *query.Query, result *gossip.Result, cut *handover
 }
 
 // rewordLostHosts serves libraries up to 0.4.0, which judge for themselves and flag any gap that they do not know.
-// TOO_OLD is the one that they heed only if the answer falls below its limit on the way.
+// TOO_OLD is the one that they heed only if the answer falls below its limit on the way, which is too little for an ordered one.
 func rewordLostHosts(summary *kestrelv1.SearchSummary, ordered bool) {
 	gap := kestrelv1.Coverage_PARTIAL
 	if summary.LimitReached && !ordered {
 		gap = kestrelv1.Coverage_TOO_OLD
 	}
 	for _, cover := range summary.Coverage {
-		if cover.Gap == kestrelv1.Coverage_LOST_HOSTS {
+		if cover.Gap == kestrelv1.Coverage_LOST_HOSTS || ordered && cover.Gap == kestrelv1.Coverage_TOO_OLD {
 			cover.Gap = gap
 		}
 	}

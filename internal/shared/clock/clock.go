@@ -83,6 +83,23 @@ func (p *Peer) Observe(epoch Epoch, reading, now Time) {
 		*p = Peer{Epoch: epoch, reading: reading, seen: now, leapt: Never}
 		return
 	}
+	if p.noteLeap(reading, now) > 0 {
+		p.reading, p.seen = reading, now
+	}
+}
+
+// Follow is [Peer.Observe] for peers that keep one time among them. A leap then counts across epochs too.
+func (p *Peer) Follow(epoch Epoch, reading, now Time) {
+	if p.Epoch == 0 || epoch == p.Epoch {
+		p.Observe(epoch, reading, now)
+		return
+	}
+	p.noteLeap(reading, now)
+	p.Epoch, p.reading, p.seen = epoch, reading, now
+}
+
+// noteLeap returns how far a reading is ahead of the expected one.
+func (p *Peer) noteLeap(reading, now Time) time.Duration {
 	gain := reading.Sub(p.At(now))
 	if gain > leastLeap+2*now.Sub(p.seen)/driftDivisor {
 		if now.Sub(p.leapt) > leapMemory {
@@ -90,9 +107,7 @@ func (p *Peer) Observe(epoch Epoch, reading, now Time) {
 		}
 		p.leapt, p.leap = now, p.leap+gain
 	}
-	if gain > 0 {
-		p.reading, p.seen = reading, now
-	}
+	return gain
 }
 
 // At is a lower bound on what the peer's clock read at a local time.

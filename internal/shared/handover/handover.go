@@ -130,13 +130,13 @@ func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 			verdict.Absent = append(verdict.Absent, cover)
 		}
 	}
-	if !c.full() {
+	if c.flags(kestrelv1.Coverage_TOO_OLD) {
 		for site := range c.tooOld {
 			verdict.Missing = append(verdict.Missing, Cover{Site: site, Gap: kestrelv1.Coverage_TOO_OLD})
 		}
-		if truncated {
-			verdict.Missing = append(verdict.Missing, Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
-		}
+	}
+	if truncated && !c.full() {
+		verdict.Missing = append(verdict.Missing, Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
 	}
 	verdict.Missing, verdict.Absent = distinct(verdict.Missing), distinct(verdict.Absent)
 	return verdict
@@ -147,10 +147,8 @@ func (c *Cut) flags(gap kestrelv1.Coverage_Gap) bool {
 	switch gap {
 	case kestrelv1.Coverage_NONE:
 		return false
-	case kestrelv1.Coverage_TOO_OLD:
-		return !c.full()
-	case kestrelv1.Coverage_LOST_HOSTS:
-		// A large fleet always has a dead machine. It takes nothing from an answer for which any hosts will do.
+	case kestrelv1.Coverage_TOO_OLD, kestrelv1.Coverage_LOST_HOSTS:
+		// A large fleet always has a dead or late machine. It takes nothing from an answer for which any hosts will do.
 		return !c.full() || c.ordered
 	default:
 		return true

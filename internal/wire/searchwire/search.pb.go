@@ -100,6 +100,8 @@ type Message struct {
 	Sought []uint64 `protobuf:"fixed64,19,rep,packed,name=sought,proto3" json:"sought,omitempty"`
 	// The sender asks for the time, and a reply has the number of the question that it answers.
 	TimeQuestion uint64 `protobuf:"varint,20,opt,name=time_question,json=timeQuestion,proto3" json:"time_question,omitempty"`
+	// In a reply: for so much longer the sender, whose time has leapt, cannot vouch for it.
+	UnsureMs uint32 `protobuf:"varint,24,opt,name=unsure_ms,json=unsureMs,proto3" json:"unsure_ms,omitempty"`
 	// The sender reaches no witness of the time, so the receiver may be in a split too.
 	NoWitness bool `protobuf:"varint,21,opt,name=no_witness,json=noWitness,proto3" json:"no_witness,omitempty"`
 	// Hosts that the receiver may expect have retired at the sender. A reply has those that the receiver has heeded.
@@ -218,6 +220,13 @@ func (x *Message) GetSought() []uint64 {
 func (x *Message) GetTimeQuestion() uint64 {
 	if x != nil {
 		return x.TimeQuestion
+	}
+	return 0
+}
+
+func (x *Message) GetUnsureMs() uint32 {
+	if x != nil {
+		return x.UnsureMs
 	}
 	return 0
 }
@@ -1458,7 +1467,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xdc\x06\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xf9\x06\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -1470,7 +1479,8 @@ const file_wire_search_proto_rawDesc = "" +
 	"\tyour_roll\x18\x11 \x01(\v2\x19.kestrel.wire.search.RollR\byourRoll\x12\x14\n" +
 	"\x05moved\x18\x12 \x03(\x06R\x05moved\x12\x16\n" +
 	"\x06sought\x18\x13 \x03(\x06R\x06sought\x12#\n" +
-	"\rtime_question\x18\x14 \x01(\x04R\ftimeQuestion\x12\x1d\n" +
+	"\rtime_question\x18\x14 \x01(\x04R\ftimeQuestion\x12\x1b\n" +
+	"\tunsure_ms\x18\x18 \x01(\rR\bunsureMs\x12\x1d\n" +
 	"\n" +
 	"no_witness\x18\x15 \x01(\bR\tnoWitness\x12;\n" +
 	"\tfarewells\x18\x16 \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\x123\n" +

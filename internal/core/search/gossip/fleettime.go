@@ -32,6 +32,10 @@ func (n *Node) catchUp(reading clock.Time) {
 	if n.time.ahead += leap; leap >= pauseThreshold {
 		n.Counters.Leaps++
 		n.time.nextHeartbeat = reading
+		// The nodes of a new fleet leap only because they start one after another.
+		if !n.site.firstRun || n.now.Sub(n.site.started) > SilenceLimit {
+			n.witness.leap(n.time.local)
+		}
 	}
 	// A leap is not time in which hosts could have been heard.
 	if n.now < n.site.partialUntil {

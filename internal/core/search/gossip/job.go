@@ -287,7 +287,7 @@ func (n *Node) finish(j *job) {
 	}
 	n.memory.Jobs.Give(j.owner, j.charged)
 	// A place that the node has not heard of sends no sign of itself.
-	if j.disputed || !j.compared && n.now.Sub(n.disputed) < handover.Covered {
+	if j.disputed || !j.compared && n.now.Sub(n.disputed) < handover.Covered || n.hostsMoving() {
 		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_OTHER_SITES})
 	}
 	// No wait rules out a freeze of all that the node reaches, so such an answer must not pass for sound.

@@ -53,7 +53,9 @@ type Node struct {
 	// dialTime is how long a new connection may take.
 	dialTime time.Duration
 	// disputed is when a peer last showed that it knows other sites than this node does.
-	disputed  clock.Time
+	disputed clock.Time
+	// shrunk is when a site last left the fleet.
+	shrunk    clock.Time
 	strain    strain
 	peers     map[string]*peer
 	site      site
@@ -82,9 +84,9 @@ func NewNode(fleet *topology.Topology, self string, memory Memory, random *rand.
 	n := &Node{
 		memory: memory, output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1),
 		time:     fleetTime{local: now, ahead: -now.Sub(0)},
-		dialTime: longestDial, disputed: clock.Never, peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
+		dialTime: longestDial, disputed: clock.Never, shrunk: clock.Never, peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
-	n.strain.sampleAt, n.witness = clock.Forever, witness{next: clock.Never}
+	n.strain.sampleAt, n.witness = clock.Forever, witness{next: clock.Never, sureAt: clock.Never}
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
 	n.site = newSite(n.epoch, n.now, random)
 	n.relayout(groups.NewLayout(fleet, self))
@@ -105,7 +107,13 @@ func (n *Node) Due() clock.Time { return n.due.Add(-n.time.ahead) }
 func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
 	n.begin(now)
 	defer n.end()
-	n.relayout(groups.NewLayout(fleet, n.layout.Self))
+	layout := groups.NewLayout(fleet, n.layout.Self)
+	for site := range n.layout.Fleet.Sites() {
+		if !layout.HasSite(site.Name) {
+			n.outlive(site.Name)
+		}
+	}
+	n.relayout(layout)
 	for name := range n.peers {
 		if !n.layout.HasSite(name) {
 			delete(n.peers, name)

@@ -99,6 +99,10 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	if request.Group.Roster != group.Shard.Roster {
 		covers = append(covers, unknown)
 	}
+	// The asker may have started since.
+	if n.hostsMoving() {
+		covers = append(covers, handover.Cover{Gap: kestrelv1.Coverage_OTHER_SITES})
+	}
 	if found.tooOld {
 		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_TOO_OLD})
 	}

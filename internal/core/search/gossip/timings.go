@@ -30,6 +30,8 @@ const (
 	savingTime = 3500 * time.Millisecond
 	// reminderTime is how long a restarted site whose keepers have answered leaves other members to remind it.
 	reminderTime = 10 * time.Second
+	// movingTime allows a host of a site that has left a whole window to reach another, and for that site's older batches to expire.
+	movingTime = handover.Window + handover.Covered
 	// witnessAge is the age up to which another site's batch shows that a host has moved there. The host
 	// has then spoken within handover.Window.
 	witnessAge = handover.Window - MaxReportGap

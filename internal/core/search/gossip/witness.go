@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
@@ -12,6 +13,9 @@ import (
 // witness is a node's questions for the time. A machine that froze with all its clocks has no sign of that
 // until a message comes from one that did not, so it can be sure only by a reply to a question that it asks afterwards.
 // Any region may be the only one that did not freeze, so it asks them all.
+//
+// A node that has restarted takes its time from others, which may have frozen. So one whose time has leapt is unsure of
+// it until every report from before has expired, and queries wait for that unless enough others are sure.
 //
 // The waits are on the machine's clock, since the reply of a region that froze for less long
 // makes the fleet's time leap, and must not end the wait for the others.
@@ -26,6 +30,16 @@ type witness struct {
 	waiting []waiter
 	// heard is the fleet's time when a message last came from a node that could be a witness.
 	heard clock.Time
+	// sureAt is when the node can vouch for its time again.
+	sureAt clock.Time
+}
+
+// leap has the waiters ask again, since those who replied to an earlier question may have yet to leap too.
+func (w *witness) leap(now clock.Time) {
+	w.sureAt = now.Add(handover.Window)
+	for i := range w.waiting {
+		w.waiting[i].question = w.asked + 1
+	}
 }
 
 type panel struct {
@@ -35,6 +49,8 @@ type panel struct {
 	answered uint64
 	// silentSince is when the oldest unanswered question was asked, and again when to ask another candidate. Both may be Forever.
 	silentSince, again clock.Time
+	// sureAt is that of the candidate that answered last.
+	sureAt clock.Time
 }
 
 // dark is when queries stop waiting for the panel.
@@ -84,14 +100,19 @@ func (n *Node) synchronize(done func(vouched bool)) {
 // report has expired. It waits for no panel that is dark, so that each side of a split goes on searching.
 func (w *witness) verdict(first waiter) (at clock.Time, vouched bool) {
 	replies, dark, limit := 0, first.since, handover.Window
+	sure := append(make([]clock.Time, 0, 8), w.sureAt)
 	for _, p := range w.panels {
 		if p.answered >= first.question {
-			replies, limit = replies+1, witnessWait
+			replies, limit, sure = replies+1, witnessWait, append(sure, p.sureAt)
 		} else {
 			dark = max(dark, p.dark())
 		}
 	}
-	return min(first.since.Add(limit), dark), replies >= w.quorum
+	if at = min(first.since.Add(limit), dark); replies < w.quorum {
+		return at, false
+	}
+	slices.Sort(sure)
+	return max(at, min(sure[w.quorum], first.since.Add(handover.Window))), true
 }
 
 func (w *witness) release(now clock.Time) {
@@ -192,7 +213,7 @@ func (n *Node) tickWitness() {
 // onTimeQuestion needs only the number, since every message brings the time.
 func (n *Node) onTimeQuestion(at arrival, message *searchwire.Message) {
 	if !message.Reply {
-		n.reply(at.from, &searchwire.Message{TimeQuestion: message.TimeQuestion})
+		n.reply(at.from, &searchwire.Message{TimeQuestion: message.TimeQuestion, UnsureMs: n.witness.sureAt.AgeMs(n.time.local)})
 		return
 	}
 	if at.base == clock.Never {
@@ -204,7 +225,7 @@ func (n *Node) onTimeQuestion(at arrival, message *searchwire.Message) {
 		if turn < 0 || message.TimeQuestion <= p.answered {
 			continue
 		}
-		p.turn, p.answered = turn, message.TimeQuestion
+		p.turn, p.answered, p.sureAt = turn, message.TimeQuestion, now.Add(time.Duration(message.UnsureMs)*time.Millisecond)
 		if p.silentSince, p.again = clock.Forever, clock.Forever; p.answered < w.asked {
 			p.silentSince, p.again = now, now.Add(patience+n.layout.RoundTrip(at.from)+n.forbearance())
 		}
