@@ -54,7 +54,7 @@ func (n *Node) startMaps() (err error) {
 	}
 	news := cache.Watch()
 	n.Maps = mapcache.NewClient(mapcache.NewGossip(n.Site.Name, n.Network, cache, n.Topology), n.Caller)
-	file := n.Topology()
+	n.origin = newOrigin(n.Topology(), n.founding)
 	n.followMaps()
 	n.Go("maps", func(ctx context.Context) error {
 		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
@@ -79,7 +79,7 @@ func (n *Node) startMaps() (err error) {
 					if !n.Maps.Gossip.Reached() {
 						turn = time.After(addressPeriod)
 					}
-					n.tryFileAddresses(file, turns)
+					n.tryFileAddresses(turns)
 					turns++
 				}
 			}
@@ -97,14 +97,14 @@ func (n *Node) followMaps() {
 
 // tryFileAddresses has the addresses of the topology file take turns with those of the maps until some
 // site has answered, since a node that was away, or has only its founding maps, may know none that is current.
-func (n *Node) tryFileAddresses(file *topology.Topology, turn int) {
+func (n *Node) tryFileAddresses(turn int) {
 	if turn%2 == 0 || n.Maps.Gossip.Reached() {
 		n.takeTopology(n.Maps.Atlas())
 		return
 	}
 	mapped := n.Topology()
 	fleet := mapped.Edited(func(site *topology.Site) bool {
-		if listed, found := file.Site(site.Name); found {
+		if listed, found := n.origin.file.Site(site.Name); found {
 			site.PeerAddr = listed.PeerAddr
 		}
 		return true
@@ -115,11 +115,15 @@ func (n *Node) tryFileAddresses(file *topology.Topology, turn int) {
 	}
 }
 
-// takeTopology lets maps overrule the topology file, unless they are from before the site was added.
+// takeTopology lets maps overrule the topology file, unless they are from before the site was added, or before the file.
 func (n *Node) takeTopology(atlas directory.Atlas) {
 	old := n.Topology()
 	if site, _ := atlas.Site(n.Site.Name); site != nil && atlas.Complete() {
-		if fleet := atlas.Topology(old); fleet.Settings != old.Settings || !reflect.DeepEqual(fleet.Regions, old.Regions) {
+		fleet := atlas.Topology(old)
+		if n.origin.outgrown(atlas) {
+			fleet = n.origin.file
+		}
+		if fleet.Settings != old.Settings || !reflect.DeepEqual(fleet.Regions, old.Regions) {
 			n.SetTopology(fleet)
 			n.Log.Info("topology taken from the directory", "regions", len(fleet.Regions), "sites", fleet.SiteCount())
 		}
@@ -145,7 +149,7 @@ func (n *Node) startDirectory() error {
 	n.Go("genesis", func(ctx context.Context) error {
 		founding := n.founding
 		n.founding = nil
-		return n.Steward.Genesis(ctx, n.Config.DataDir, founding, func() bool { return n.membership.Cluster().Incarnation != 0 })
+		return n.Steward.Genesis(ctx, n.Config.DataDir, founding, n.origin.later, func() bool { return n.membership.Cluster().Incarnation != 0 })
 	})
 	n.Go("incarnation", n.drawIncarnation)
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })

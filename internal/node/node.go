@@ -81,6 +81,7 @@ type Node struct {
 	codec      gateway.Codec
 	checks     []readinessCheck
 	founding   []*wire.Map
+	origin     origin
 	topology   atomic.Pointer[topology.Topology]
 }
 

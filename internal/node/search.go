@@ -18,6 +18,8 @@ import (
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	service.Listed = n.listed
+	// A cluster of one site has its replicas there.
+	service.Stranded = func() bool { return n.Topology().SiteCount() == 1 && len(n.Host.Replicas()) == 0 }
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()
 	}

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config/provision"
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 )
 
@@ -134,6 +136,50 @@ func TestAFounderWithANewDiskFindsSitesThatHaveMoved(t *testing.T) {
 	require.NoError(t, o.At.Wipe())
 	require.NoError(t, o.At.Start())
 	launchtest.WaitReady(t, o.Cluster, o.At)
+}
+
+func TestTheOnlyFounderOfAGrownClusterIsNotAloneOnANewDisk(t *testing.T) {
+	o := start(t, "r0-s0", 1)
+	first := o.At
+	file := filepath.Join(o.Files.Site(first.Name), "topology.yaml")
+	founding, err := os.ReadFile(file)
+	require.NoError(t, err)
+	added, err := o.Grow([]int{3})
+	require.NoError(t, err)
+	o.Expect(0, "add site r0-s2", "admin", "apply", o.Files.Topology())
+	require.NoError(t, o.Start())
+	launchtest.WaitReady(t, o.Cluster, added...)
+	o.await("three voters everywhere", func(status *kestrelv1.StatusResponse) bool {
+		return healthy(status) && !slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return len(g.Voters) < 3 })
+	})
+	_, session := o.session("writer")
+	_, err = session.Create(t.Context(), "r0-s0/key", []byte("saved"))
+	require.NoError(t, err)
+	require.NoError(t, session.Close(t.Context()))
+
+	// The others are stopped, so that it cannot hear from them first.
+	restart := func(prepare func() error) {
+		for _, site := range o.Sites {
+			site.Kill()
+		}
+		require.NoError(t, errors.Join(first.Wipe(), prepare(), first.Start()))
+	}
+	restart(func() error { return datadir.Format(first.DataDir) })
+	awaitOutput := func(text string, args ...string) {
+		require.Eventually(t, func() bool {
+			output, _ := o.Run(args...)
+			return strings.Contains(output, text)
+		}, launchtest.Patience, 100*time.Millisecond, text)
+	}
+	require.Eventually(t, func() bool {
+		log, _ := os.ReadFile(first.LogFile)
+		return strings.Contains(string(log), "waiting to found a group")
+	}, launchtest.Patience, 100*time.Millisecond)
+	require.NoError(t, o.Start())
+	awaitOutput("saved", "get", "r0-s0/key", "--timeout", "2s")
+
+	restart(func() error { return errors.Join(os.Remove(file), os.WriteFile(file, founding, 0o600)) })
+	awaitOutput("knows of no other site", "search", "cpu > 0", "--timeout", "2s")
 }
 
 func TestADrainEndsWithoutAnotherRegionsQuorum(t *testing.T) {

@@ -31,7 +31,8 @@ const (
 
 // Genesis founds the site's replicas of a new cluster's groups, if its data directory was formatted.
 // Running reports whether the node has met a site which knows that the cluster's root has had a leader.
-func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.Map, running func() bool) error {
+// Later lists the sites that have been added since the founding maps were made. Only they may remember it.
+func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.Map, later []string, running func() bool) error {
 	marker := filepath.Join(dataDir, datadir.Genesis)
 	if _, err := os.Stat(marker); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -40,6 +41,10 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 	}
 	var all errgroup.Group
 	charters := directory.Charters(founding)
+	var added []string
+	for i := range min(len(later), maxWitnesses) {
+		added = append(added, later[i*len(later)/min(len(later), maxWitnesses)])
+	}
 	for i, charter := range charters {
 		if !slices.Contains(charter.Voters, s.Site) {
 			continue
@@ -47,7 +52,7 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 		s.founding.Store(charter.ID, true)
 		all.Go(func() error {
 			defer s.founding.Delete(charter.ID)
-			switch isNew, err := s.isNew(ctx, charter, witnesses(slices.Concat(charters[i+1:], charters[:i]), charter), parentOf(founding, charter.ID), running); {
+			switch isNew, err := s.isNew(ctx, charter, witnesses(slices.Concat(charters[i+1:], charters[:i]), charter), added, parentOf(founding, charter.ID), running); {
 			case err != nil:
 				return err
 			case isNew:
@@ -92,7 +97,8 @@ func parentOf(founding []*wire.Map, id group.ID) group.ID {
 // empty: with the founding state it would count in a recovery election as a disk that remembers.
 //
 // All founders may have lost their disks. So if the witnesses show that the cluster is running, the parent decides.
-func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesses []string, parent group.ID, running func() bool) (bool, error) {
+// If the fleet has grown, it counts as not running only once half of the added witnesses have answered.
+func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesses, added []string, parent group.ID, running func() bool) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -109,16 +115,18 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesse
 			}
 		}
 	}
-	for _, site := range slices.Concat(charter.Voters, witnesses) {
+	for _, site := range slices.Concat(charter.Voters, witnesses, added) {
 		go poll(site, func() wire.Echo_Past { return s.Prober.AskPast(ctx, site, charter.ID) })
 	}
 	const byParent = ""
 	askParent := sync.OnceFunc(func() { go poll(byParent, func() wire.Echo_Past { return s.pastByParent(ctx, parent, charter.ID) }) })
 	silent, unwilling, unmet := slices.Clone(charter.Voters), slices.Clone(charter.Voters), slices.Clone(witnesses)
+	unmetAdded := slices.Clone(added)
 	reminder := time.NewTicker(founderReminder)
 	defer reminder.Stop()
 	for allowed := false; ; {
-		if len(silent) == 0 && 2*len(unwilling) < len(charter.Voters) && len(unmet) <= (len(witnesses)+1)/2 && (allowed || !running()) {
+		first := 2*len(unmetAdded) <= len(added) && !running()
+		if len(silent) == 0 && 2*len(unwilling) < len(charter.Voters) && len(unmet) <= (len(witnesses)+1)/2 && (allowed || first) {
 			return true, nil
 		}
 		// Also while founders are unwilling: they may be those that have asked the parent already.
@@ -130,7 +138,7 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesse
 			return false, ctx.Err()
 		case <-reminder.C:
 			s.Log.Warn("waiting to found a group until all its founders answer and most are formatted, and in a running cluster until its parent agrees",
-				"group", charter.ID.String(), "silent", slices.Concat(silent, unmet), "not_founding", unwilling, "already_founded", running())
+				"group", charter.ID.String(), "silent", slices.Concat(silent, unmet, unmetAdded), "not_founding", unwilling, "already_founded", running())
 		case got := <-answers:
 			answered := func(site string) bool { return site == got.site }
 			switch got.past {
@@ -143,6 +151,7 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesse
 			case wire.Echo_BLANK:
 			}
 			silent, unmet, allowed = slices.DeleteFunc(silent, answered), slices.DeleteFunc(unmet, answered), allowed || got.site == byParent
+			unmetAdded = slices.DeleteFunc(unmetAdded, answered)
 		}
 	}
 }

@@ -47,6 +47,8 @@ type Service struct {
 
 	// Listed, if set before Run, reports whether the other nodes will go on searching this site.
 	Listed func() bool
+	// Stranded, if set before Run, reports whether the fleet may have sites that the node has no way to know of.
+	Stranded func() bool
 
 	network transport.Network
 	fleet   func() *topology.Topology
