@@ -41,28 +41,37 @@ func (d Dir) Issue(out string, id auth.Identity, hosts []string, lifetime time.D
 	if err != nil {
 		return nil, err
 	}
-	if id.Role == auth.RoleNode {
-		fleet, err := topology.Load(d.Topology())
-		if err != nil {
-			return nil, err
-		}
-		site, ok := fleet.Site(id.Name)
-		if !ok {
-			return nil, fmt.Errorf("%w: site %q is not in %s", pki.ErrCannotIssue, id.Name, d.Topology())
-		}
-		kept, err := formerHosts(out, d.Site(id.Name))
-		if err != nil {
-			return nil, err
-		}
-		hosts = append(clientHosts(site), hosts...)
-		for _, host := range dropped {
-			if !slices.Contains(kept, host) || slices.Contains(hosts, host) {
-				return nil, fmt.Errorf("%w: %q is no further name of the present one, which is for %q", pki.ErrCannotIssue, host, kept)
-			}
-		}
-		hosts = append(hosts, slices.DeleteFunc(kept, func(host string) bool { return slices.Contains(dropped, host) })...)
+	if id.Role != auth.RoleNode {
+		return authority.Issue(out, id, hosts, lifetime)
 	}
-	return authority.Issue(out, id, hosts, lifetime)
+	fleet, err := topology.Load(d.Topology())
+	if err != nil {
+		return nil, err
+	}
+	site, ok := fleet.Site(id.Name)
+	if !ok {
+		return nil, fmt.Errorf("%w: site %q is not in %s", pki.ErrCannotIssue, id.Name, d.Topology())
+	}
+	present, err := formerHosts(out, d.Site(id.Name))
+	if err != nil {
+		return nil, err
+	}
+	kept, err := d.keptHosts(id.Name, out, d.Site(id.Name))
+	if err != nil {
+		return nil, err
+	}
+	named := append(clientHosts(site), hosts...)
+	for _, host := range dropped {
+		if !slices.Contains(kept, host) && !slices.Contains(present, host) || slices.Contains(named, host) {
+			return nil, fmt.Errorf("%w: %q is no further name of the present one, which is for %q", pki.ErrCannotIssue, host, kept)
+		}
+	}
+	kept = slices.DeleteFunc(kept, func(host string) bool { return slices.Contains(dropped, host) })
+	cert, err := authority.Issue(out, id, append(named, kept...), lifetime)
+	if err != nil {
+		return nil, err
+	}
+	return cert, d.editHosts(id.Name, hosts, dropped)
 }
 
 // formerHosts returns the hosts of the certificate in the first of some directories that has one.

@@ -231,7 +231,7 @@ func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Optio
 	id := auth.Identity{Role: auth.RoleNode, Name: site.Name}
 	hosts := clientHosts(site)
 	if options.former != "" {
-		kept, err := formerHosts(options.former.Site(site.Name))
+		kept, err := d.keptHosts(site.Name, options.former.Site(site.Name))
 		if err != nil {
 			return err
 		}

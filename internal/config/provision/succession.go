@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
 )
 
@@ -91,6 +93,10 @@ func (d Dir) reissue(authority *pki.Authority) error {
 	if err != nil {
 		return err
 	}
+	fleet, err := topology.Load(d.Topology())
+	if err != nil {
+		return err
+	}
 	dirs := []string{d.Operator()}
 	for _, site := range sites {
 		if site.IsDir() {
@@ -108,8 +114,15 @@ func (d Dir) reissue(authority *pki.Authority) error {
 				return err
 			}
 			id, err := pki.IdentityOf(certs[0])
+			var hosts []string
+			if err == nil && id.Role == auth.RoleNode {
+				hosts, err = d.keptHosts(id.Name, dir)
+			}
+			if site, listed := fleet.Site(id.Name); listed {
+				hosts = append(hosts, clientHosts(site)...)
+			}
 			if err == nil {
-				_, err = authority.Issue(dir, id, pki.HostsOf(certs[0]), time.Until(certs[0].NotAfter))
+				_, err = authority.Issue(dir, id, hosts, time.Until(certs[0].NotAfter))
 			}
 			return err
 		})
