@@ -187,7 +187,7 @@ func checkRetired(atlas directory.Atlas, file *topology.Topology, revive []strin
 	var refusals []error
 	for _, region := range file.Regions {
 		entry := atlas.Region(region.Name)
-		if entry == nil && slices.ContainsFunc(atlas.Root().Regions, func(r *wire.RegionEntry) bool { return r.Name == region.Name }) {
+		if entry == nil && wasRegion(atlas, region.Name) {
 			refusals = append(refusals, retired("region", region.Name))
 		}
 		m := atlas.Map(group.ID(entry.GetGroup()))

@@ -32,6 +32,8 @@ func TestALostRegionIsRepairedAndRetired(t *testing.T) {
 		t.Fatal(status.Verdict)
 	}
 	o.Expect(0, "region r0 is retired", "admin", "retire-region", "r0")
+	o.Expect(0, "region r0 is retired", "admin", "retire-region", "r0")
+	o.Expect(6, "there is no region", "admin", "retire-region", "r9")
 	o.Expect(4, "would not survive", "admin", "retire-region", "r1")
 	o.Expect(2, "region r0 has been retired", "admin", "apply", o.Files.Topology())
 	if cell := groupNamed(o.Status(), "cell-1-1"); cell.GetRegion() != "r1" {
@@ -64,6 +66,7 @@ func TestTheHierarchyGrowsAndShrinksUnderLoad(t *testing.T) {
 	o.Expect(0, "from cell-4-1 to cell-1-1", "admin", "move-home", "r0-s0", "cell-1-1")
 	o.Expect(0, "already in cell-1-1", "admin", "move-home", "r0-s0", "r0")
 
+	o.Expect(0, "site r0-s0 is retired", "admin", "retire-site", "r0-s0")
 	o.Expect(0, "site r0-s0 is retired", "admin", "retire-site", "r0-s0")
 	o.Expect(2, "site r0-s0 has been retired", "admin", "apply", o.Files.Topology())
 	o.Expect(0, "add site r0-s0", "admin", "apply", o.Files.Topology(), "--revive", "r0-s0", "--dry-run")

@@ -122,6 +122,8 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 			return changes{group.ID(m.Group): change}, nil
 		})
 		switch {
+		case errors.Is(err, errNotFound) && wasSite(s.atlas(), site):
+			return done("site %s is retired: stop its node and revoke its certificate", site)
 		case err != nil:
 			return reversedOr(err, "site", site)
 		case request.DryRun:
@@ -136,6 +138,15 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 		}
 		return waiting("the controllers of site %s hold %s", site, overview.Count(int(held[site]), "record"))
 	})
+}
+
+// wasSite and wasRegion report whether a name that the fleet lacks has been retired.
+func wasSite(atlas directory.Atlas, name string) bool {
+	return slices.ContainsFunc(atlas, func(m *wire.Map) bool { return slices.Contains(m.RetiredSites, name) })
+}
+
+func wasRegion(atlas directory.Atlas, name string) bool {
+	return slices.ContainsFunc(atlas.Root().GetRegions(), func(r *wire.RegionEntry) bool { return r.Name == name })
 }
 
 func withState(m *wire.Map, site *wire.SiteEntry, state wire.SiteEntry_State) *wire.Change {
@@ -198,7 +209,9 @@ func (s *Server) RetireRegion(ctx context.Context, request *kestrelv1.RetireRegi
 			change, err := s.planRetirement(atlas, request)
 			return changes{group.Root: change}, err
 		})
-		if err != nil {
+		if errors.Is(err, errNotFound) && wasRegion(s.atlas(), request.Region) {
+			return done("region %s is retired: stop its nodes and revoke their certificates", request.Region)
+		} else if err != nil {
 			return reversedOr(err, "region", request.Region)
 		}
 		atlas, replicas := s.atlas(), 0
