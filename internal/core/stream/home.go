@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
@@ -56,6 +57,14 @@ func (s *HomeSearch) Obstacle() string {
 		return "has not been created yet, or is moving between cells"
 	}
 	return "is moving between cells"
+}
+
+// Explain adds to the error of a try that the one before found the home closed. The time may have run out in either.
+func (s *HomeSearch) Explain(err error) error {
+	if s.closed {
+		return fmt.Errorf("%w; when it last answered, it said that home %q %s", err, s.Home, s.Obstacle())
+	}
+	return err
 }
 
 // Found records the lead, once it is known to be right.

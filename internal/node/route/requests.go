@@ -112,7 +112,7 @@ func (c *Caller) QueryHome(ctx context.Context, home string, query CellQuery) (*
 		}
 		answer, err := c.QueryCell(ctx, cell, query)
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, search.Explain(err)
 		}
 		if answer.Code != wire.Code_WRONG_CELL {
 			search.Found(c.config.Table)
