@@ -502,6 +502,7 @@ type RetiredCell struct {
 	// Where the homes were that had moved without any region's map saying so. The cell may have been the only one to know.
 	Forwards []*HomeEntry `protobuf:"bytes,10,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	// The other cells without a majority that may have had a home instead, since nothing showed how its move ended.
+	// An entry without a name stands for every home.
 	Doubts []*HomeEntry `protobuf:"bytes,11,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// Those of homes whose saved copy was surely served under its epoch, so that no other cell's of that epoch was.
 	ServedHomes   []string `protobuf:"bytes,12,rep,name=served_homes,json=servedHomes,proto3" json:"served_homes,omitempty"`
@@ -634,7 +635,9 @@ type Quorum struct {
 	// The voters may still found the group. It is given nothing to keep until this is cleared.
 	Creating bool `protobuf:"varint,5,opt,name=creating,proto3" json:"creating,omitempty"`
 	// The first map of a region quorum that is being created.
-	Founding      *Map `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding *Map `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
+	// No home has reached this cell without a map's knowing. Releases before 0.5.0 did not announce their moves.
+	Traced        bool `protobuf:"varint,7,opt,name=traced,proto3" json:"traced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +712,13 @@ func (x *Quorum) GetFounding() *Map {
 		return x.Founding
 	}
 	return nil
+}
+
+func (x *Quorum) GetTraced() bool {
+	if x != nil {
+		return x.Traced
+	}
+	return false
 }
 
 type HomeEntry struct {
@@ -1834,14 +1844,15 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\bforwards\x18\n" +
 	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\x12/\n" +
 	"\x06doubts\x18\v \x03(\v2\x17.kestrel.wire.HomeEntryR\x06doubts\x12!\n" +
-	"\fserved_homes\x18\f \x03(\tR\vservedHomes\"\xc0\x01\n" +
+	"\fserved_homes\x18\f \x03(\tR\vservedHomes\"\xd8\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
 	"\rmembers_index\x18\x03 \x01(\x04R\fmembersIndex\x12\x18\n" +
 	"\adesired\x18\x04 \x03(\tR\adesired\x12\x1a\n" +
 	"\bcreating\x18\x05 \x01(\bR\bcreating\x12-\n" +
-	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfounding\"K\n" +
+	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfounding\x12\x16\n" +
+	"\x06traced\x18\a \x01(\bR\x06traced\"K\n" +
 	"\tHomeEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +

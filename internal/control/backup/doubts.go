@@ -13,6 +13,9 @@ import (
 // tell, since its cell may have thawed the home without it. So the retirement of one cell records the other,
 // and its recovery neither serves nor closes the home until that cell is back or retired too.
 
+// everyHome is the name in a doubt about all of a cell's homes.
+const everyHome = ""
+
 // doubts lists the homes that either this cell or another without a majority may have, each with that other.
 func (s *survey) doubts(cell group.ID) (doubts []*wire.HomeEntry) {
 	for _, name := range s.homes(func(_ string, h holder) bool { return h.rather != 0 }) {
@@ -28,11 +31,21 @@ func (s *survey) doubts(cell group.ID) (doubts []*wire.HomeEntry) {
 			}
 		}
 	}
+	// An earlier release may have moved any home there, behind the survivor's back.
+	for _, other := range s.atlas.Cells() {
+		if other.ID != cell && s.silent(other.ID) && !other.Traced && !other.Creating {
+			doubts = append(doubts, &wire.HomeEntry{Name: everyHome, Group: other.Group})
+		}
+	}
 	return doubts
 }
 
 func doubtWarning(doubt *wire.HomeEntry, cell group.ID) string {
 	other := group.ID(doubt.Group)
+	if doubt.Name == everyHome {
+		return fmt.Sprintf("%v has no majority either, and its region has not seen its homes since the upgrade. Any home may have moved there, "+
+			"so this recovery serves none yet: bring %[1]v back or recover it, and then repeat this", other)
+	}
 	return fmt.Sprintf("home %s is in %v or in %v, which has no majority either, so this recovery does not serve it yet: "+
 		"bring %v back or recover it, and then repeat this. If no copy is left by then, the home is closed", doubt.Name, cell, other, other)
 }
@@ -43,7 +56,7 @@ func (s *survey) rival(retired *wire.RetiredCell, home string) group.ID {
 		return 0
 	}
 	for _, doubt := range retired.Doubts {
-		if other := group.ID(doubt.Group); doubt.Name == home && !s.answers(other) && !s.atlas.Retired(other) {
+		if other := group.ID(doubt.Group); (doubt.Name == home || doubt.Name == everyHome) && !s.answers(other) && !s.atlas.Retired(other) {
 			return other
 		}
 	}

@@ -55,14 +55,70 @@ func TestAMoveBetweenSilentCellsMayHaveEndedEitherWay(t *testing.T) {
 		if test.silent == nil && test.live == nil {
 			retired = append(retired, &wire.RetiredCell{Group: uint64(a), Floor: 2 * leap})
 		}
-		intake, got := &kestrelv1.Intake{}, "left alone"
-		if left := look(test.silent, test.live, retired...).owed(retired[0], plan.Homes, intake); len(left) > 0 {
-			got = map[bool]string{true: "closed", false: "served"}[left[0].Lost]
-		} else if len(intake.Held) > 0 {
-			got = "held"
-		}
-		assert.Equal(t, test.want, got, name)
+		assert.Equal(t, test.want, fate(look(test.silent, test.live, retired...), retired[0], plan), name)
 	}
+}
+
+func TestAnEarlierReleaseMayHaveMovedAnyHomeToASilentCell(t *testing.T) {
+	a, b := group.Cell(1, 1), group.Cell(1, 2)
+	under := func(epoch uint64) []*wire.HomeState {
+		return []*wire.HomeState{{Name: "home", Phase: wire.HomeState_SERVING, Epoch: epoch, Records: 1}}
+	}
+	// The plan sees survivor in a, and nothing in b. Once a is retired, b is silent, live, or retired with the salvage's homes.
+	for name, test := range map[string]struct {
+		survivor     []*wire.HomeState
+		traced       bool
+		silent, live cells
+		salvage      []string
+		want         string
+	}{
+		"its region has seen its homes": {under(1), true, cells{b: nil}, nil, nil, "served"},
+		"it may return":                 {under(1), false, cells{b: nil}, nil, nil, "held"},
+		"and there is no survivor":      {nil, false, cells{b: nil}, nil, nil, "held"},
+		"it returns with the home":      {under(1), false, nil, cells{b: under(2)}, nil, "left alone"},
+		"with the only copy":            {nil, false, nil, cells{b: under(2)}, nil, "left alone"},
+		"it returns without":            {under(1), false, nil, cells{b: nil}, nil, "served"},
+		"and no copy is left":           {nil, false, nil, cells{b: nil}, nil, "closed"},
+		"it is recovered with the home": {under(1), false, nil, nil, []string{"home"}, "left alone"},
+		"it is recovered without":       {under(1), false, nil, nil, nil, "served"},
+	} {
+		mapped := []*wire.HomeEntry{{Name: "home", Group: uint64(a), Epoch: 1}}
+		s, plan := surveyOf(cells{a: test.survivor, b: nil}, nil, mapped), &kestrelv1.RecoveryPlan{}
+		s.atlas.Root().Regions = []*wire.RegionEntry{{Name: "r0", Group: uint64(group.Region(1))}}
+		s.atlas.Map(group.Region(1)).Quorums = []*wire.Quorum{{Group: uint64(a)}, {Group: uint64(b), Traced: test.traced}}
+		require.NoError(t, s.planHomes(s.accounts[a], plan), name)
+		retired := []*wire.RetiredCell{s.retirement(a, plan)}
+		retired[0].Target, retired[0].Floor = uint64(group.Cell(1, 3)), leap
+		if test.silent == nil && test.live == nil {
+			retired = append(retired, &wire.RetiredCell{Group: uint64(b), Floor: 2 * leap, Homes: test.salvage})
+		}
+		assert.Equal(t, test.want, fate(surveyOf(test.silent, test.live, mapped, retired...), retired[0], plan), name)
+	}
+}
+
+// The cell's survivor missed the move, and its only note was lost with a region's quorum. Nothing tells this from no move.
+func TestAMoveThatEveryMapHasLostIsStillServedTwice(t *testing.T) {
+	a, b := group.Cell(1, 1), group.Cell(1, 2)
+	mapped := []*wire.HomeEntry{{Name: "home", Group: uint64(a), Epoch: 1}}
+	s := surveyOf(cells{a: {{Name: "home", Phase: wire.HomeState_SERVING, Epoch: 1, Records: 1}}, b: nil}, nil, mapped)
+	s.atlas.Map(group.Region(1)).Quorums = []*wire.Quorum{{Group: uint64(a), Traced: true}, {Group: uint64(b), Traced: true}}
+	plan := &kestrelv1.RecoveryPlan{}
+	require.NoError(t, s.planHomes(s.accounts[a], plan))
+	retired := s.retirement(a, plan)
+	retired.Target, retired.Floor = uint64(group.Cell(1, 3)), leap
+	require.Equal(t, "served", fate(surveyOf(cells{b: nil}, nil, mapped, retired), retired, plan))
+}
+
+// fate says what a recovery does with its only home.
+func fate(s *survey, retired *wire.RetiredCell, plan *kestrelv1.RecoveryPlan) string {
+	intake := &kestrelv1.Intake{}
+	switch left := s.owed(retired, plan.Homes, intake); {
+	case len(left) > 0:
+		return map[bool]string{true: "closed", false: "served"}[left[0].Lost]
+	case len(intake.Held) > 0:
+		return "held"
+	}
+	return "left alone"
 }
 
 func TestASurvivorMayShowAnArrivalThatNeverCommitted(t *testing.T) {

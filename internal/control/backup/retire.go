@@ -63,6 +63,9 @@ func (k *Keeper) takeOver(ctx context.Context, retired *wire.RetiredCell, homes 
 		intake.Waiting = err.Error()
 		return intake, ctx.Err()
 	}
+	if err := k.forwardFound(ctx, s, retired); err != nil {
+		return nil, err
+	}
 	if homes = s.owed(retired, homes, intake); len(homes) == 0 {
 		return intake, nil
 	}
@@ -93,6 +96,22 @@ func (k *Keeper) takeOver(ctx context.Context, retired *wire.RetiredCell, homes 
 		return nil, err
 	}
 	return intake, k.recordHomes(ctx, s, retired, homes)
+}
+
+// forwardFound records where a retired cell's homes have turned up since. Their new region may have no quorum to do so.
+func (k *Keeper) forwardFound(ctx context.Context, s *survey, retired *wire.RetiredCell) error {
+	mapped := s.atlas.Homes()
+	found := slices.DeleteFunc(s.forwards(group.ID(retired.Group)), func(entry *wire.HomeEntry) bool {
+		return entry.Epoch >= attemptsOf(retired)[0].Floor || !s.answers(group.ID(entry.Group)) || mapped[entry.Name].GetGroup() != retired.Group
+	})
+	if len(found) == 0 {
+		return nil
+	}
+	return k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
+		next := proto.CloneOf(directory.Retired(root, group.ID(retired.Group)))
+		next.Forwards = append(next.Forwards, found...)
+		return &wire.Change{Retired: []*wire.RetiredCell{next}}, nil
+	})
 }
 
 func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellRequest) error {

@@ -161,7 +161,7 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 			v.planner.Remove(id, quorum.Desired)
 			v.planner.Add(id, desired)
 			r.calmSince = v.now
-			changed = append(changed, &wire.Quorum{Group: quorum.Group, Voters: voters, MembersIndex: status.MembersIndex, Desired: desired})
+			changed = append(changed, &wire.Quorum{Group: quorum.Group, Voters: voters, MembersIndex: status.MembersIndex, Desired: desired, Traced: quorum.Traced})
 		}
 	}
 	return changed
