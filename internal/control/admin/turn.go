@@ -51,7 +51,7 @@ func (s *Server) tryTurn(ctx context.Context, plan func(directory.Atlas) (change
 	client := s.Steward.Maps
 	root, err := client.Read(ctx, group.Root)
 	if err == nil {
-		err = client.Refresh(ctx)
+		err = client.Insist(ctx)
 	}
 	atlas := client.Atlas()
 	if err != nil {

@@ -21,6 +21,8 @@ import (
 const (
 	// directoryPatience is how long a directory has to answer before the cells are asked instead.
 	directoryPatience = 2 * time.Second
+	// lastPatience is how long it has if nobody else can be asked. It outlasts an election and the search for its winner.
+	lastPatience = directoryPatience + cellPatience
 	// cellPatience outlasts an election.
 	cellPatience = 4 * time.Second
 	cellsAtOnce  = 128
@@ -59,7 +61,7 @@ func (c *Client) Founding() (cells []group.ID) {
 
 // ResolveHomes implements route.Resolver. The root lists every home, so a region is read only for one that has no cell yet.
 func (c *Client) ResolveHomes(ctx context.Context, prefix string) error {
-	err := c.readDirectories(ctx, group.Root)
+	err := c.readDirectories(ctx, directoryPatience, group.Root)
 	if err == nil {
 		regions := map[group.ID]bool{}
 		for _, home := range c.Atlas().Root().Homes {
@@ -67,7 +69,7 @@ func (c *Client) ResolveHomes(ctx context.Context, prefix string) error {
 				regions[group.ID(home.Group)] = true
 			}
 		}
-		err = c.readDirectories(ctx, slices.Collect(maps.Keys(regions))...)
+		err = c.readDirectories(ctx, directoryPatience, slices.Collect(maps.Keys(regions))...)
 	}
 	if err != nil {
 		err = c.askCells(ctx, err)
@@ -92,10 +94,15 @@ func (c *Client) checkRestored(prefix string) error {
 }
 
 // Refresh reads every directory, and returns the error of one that did not answer.
-func (c *Client) Refresh(ctx context.Context) error {
+func (c *Client) Refresh(ctx context.Context) error { return c.refresh(ctx, directoryPatience) }
+
+// Insist is Refresh for a caller that cannot do without any of them.
+func (c *Client) Insist(ctx context.Context) error { return c.refresh(ctx, lastPatience) }
+
+func (c *Client) refresh(ctx context.Context, patience time.Duration) error {
 	read := map[group.ID]bool{}
 	for unread := []group.ID{group.Root}; len(unread) > 0; {
-		if err := c.readDirectories(ctx, unread...); err != nil {
+		if err := c.readDirectories(ctx, patience, unread...); err != nil {
 			return err
 		}
 		for _, id := range unread {
@@ -113,8 +120,8 @@ func (c *Client) Refresh(ctx context.Context) error {
 
 // readDirectories needs a root that has just been read, unless it is to read that. It passes over a
 // region that has sealed its map, or that may not begin one while the root is creating it.
-func (c *Client) readDirectories(ctx context.Context, ids ...group.ID) error {
-	ctx, cancel := context.WithTimeout(ctx, directoryPatience)
+func (c *Client) readDirectories(ctx context.Context, patience time.Duration, ids ...group.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var reads errgroup.Group
 	atlas := c.Atlas()
