@@ -45,6 +45,8 @@ type lifeline struct {
 	queued map[*claim]struct{}
 	// unsaved says that a node has called the cell blocked while a write waited, and that none has been dealt with since.
 	unsaved bool
+	// tooLateAt is when that ended while the leases were in doubt, unless a write has done better since.
+	tooLateAt time.Time
 }
 
 func newLifeline(s *Session) *lifeline {

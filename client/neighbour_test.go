@@ -133,6 +133,40 @@ func TestAMoveProvesNoWayUntilAWriteIsDealtWith(t *testing.T) {
 	}
 }
 
+func TestAWriteThatIsSavedInDoubtEarnsTheNextNoFreshStart(t *testing.T) {
+	for _, c := range []struct {
+		doubt, slow bool
+		pause       time.Duration
+	}{{true, true, time.Second}, {false, false, time.Second}, {true, false, 4 * time.Second}} {
+		playAlone(t, func(s *scene) {
+			lease := s.inherit()
+			saysSlow := func() (slow bool) {
+				time.Sleep(time.Second)
+				s.a.locked(func() { slow = s.a.lastRenewal.Slow })
+				return slow
+			}
+			putAsync(lease, "late")
+			s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
+			if c.doubt {
+				s.a.confirm()
+			}
+			time.Sleep(3 * time.Second)
+			s.a.locked(func() { s.a.blocked, s.a.blockedCells = false, nil })
+			s.holds(saysSlow(), "%+v: not slow with its write unsaved", c)
+			s.a.next().succeed(4)
+			s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10})
+			time.Sleep(c.pause)
+			s.a.locked(func() { s.holds(!s.a.lastRenewal.Slow, "%+v: slow with no write to make", c) })
+
+			putAsync(lease, "the next")
+			s.holds(saysSlow() == c.slow, "%+v: slow is %v while the next write waits", c, !c.slow)
+			s.a.next().succeed(5)
+			putAsync(lease, "the third")
+			s.holds(!saysSlow(), "%+v: slow after a write in time", c)
+		})
+	}
+}
+
 func TestACursorSaysWhetherItsAttachmentIsIdle(t *testing.T) {
 	play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
 		s.a.push(at(2, 20, 0))

@@ -7,8 +7,12 @@ import (
 	"example.com/kestrel/internal/shared/pipeline"
 )
 
-// A refusal that leaves less than this of a write's time says only that the time is up.
-const refusalMargin = time.Second
+const (
+	// A refusal that leaves less than this of a write's time says only that the time is up.
+	refusalMargin = time.Second
+	// An owner in doubt has given its write up, so that outcome earns no fresh start for the writes that follow within relapseWithin.
+	relapseWithin = 3 * time.Second
+)
 
 // reviewUnsaved finds the cells in which the session has yet to show that it gets a write through. A node judges by
 // all its sessions' writes, and only from when they came, so a session that can write nowhere would keep its leases
@@ -16,7 +20,7 @@ const refusalMargin = time.Second
 func (s *Session) reviewUnsaved() {
 	s.unsavedCells = nil
 	for cell, a := range s.attachments {
-		suspect := a.unsaved || s.blocked && slices.Contains(s.blockedCells, cell)
+		suspect := a.unsaved || time.Since(a.tooLateAt) < relapseWithin || s.blocked && slices.Contains(s.blockedCells, cell)
 		if a.unsaved = suspect && !a.ended && a.awaitsWrite(); a.unsaved {
 			s.unsavedCells = append(s.unsavedCells, cell)
 		}
@@ -39,6 +43,11 @@ func noteOutcome(o *operation, verdict pipeline.Verdict, now time.Time) {
 		return
 	}
 	if line := w.mutations[0].Lease.line; line != nil {
+		if line.alive {
+			line.tooLateAt = time.Time{}
+		} else if line.unsaved {
+			line.tooLateAt = now
+		}
 		line.unsaved = false
 	}
 }
