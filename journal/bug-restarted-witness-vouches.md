@@ -3,9 +3,10 @@
 - **Found by** an independent model-run test (`search/restarted-witness-vouches`).
 - **Showed:** a region froze for 14 s while the other two restarted. For 4 s after the thaw, unflagged answers gave its reports as under 1 s old.
 - **Cause:** a node's time starts at zero and leaps to the highest reading. That was the frozen region's, and the nodes that had adopted it still counted as witnesses.
-- **Fix:** a node whose time leaps is unsure for 5 s, and says so in its replies. A query waits until a majority of the regions are sure, by when all earlier reports have expired. After a leap the node asks again, since an earlier reply may be from one that had yet to leap.
-- **Cost:** a search waits up to 5 s if half of the regions, counting the node's own, are represented by nodes that have just restarted or thawed. In a fleet of two regions one restart is enough.
+- **Fix:** each count of time is named after the run that began it. A node that leaps to another count is unsure for 5 s, and says so in its replies. A query waits until a majority of the regions are sure, by when all earlier reports have expired. After a leap the node asks again, since an earlier reply may be from one that had yet to leap.
+- **Cost:** a search waits up to 5 s if half of the regions, counting the node's own, are represented by nodes that have just restarted. In a fleet of two regions one restart is enough. Every message has 6 bytes more.
 - **Test:** the case, and `TestWitnessesThatRestartedDuringAFreezeCannotVouchForTheTimeThatTheyTookFromIt`.
 
 **What is left,** from reading and not reproduced: if the restarted nodes' time has by chance reached the frozen one, and passed it by less than 5 s, they do not leap and the frozen nodes leap too little. That takes a freeze about as long as the fleet had been up.
+A first version made a node unsure after any leap. Two regions that thawed then waited 5 s for nothing, and `search/frozen-witness-vouches` got no answer in time.
 Starting the time from the date was rejected: one node with a date far ahead would take the fleet there, and every later restart would be behind again.

@@ -221,6 +221,20 @@ func TestWitnessesThatFrozeTooCannotVouchWhileAnotherIsReached(t *testing.T) {
 	}
 }
 
+func TestRegionsThatHaveMadeUpAFreezeAnswerAtOnce(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	s.Run(time.Minute)
+	for _, site := range s.Sites[:6] {
+		s.Freeze(site, 14*time.Second, true)
+	}
+	s.Run(14 * time.Second)
+	s.newRack("host", 5, s.Sites[0])
+	s.Run(2 * time.Second)
+	answer, took := s.askRegion(t, s.Sites[1])
+	require.NotEmpty(t, answer.Rows)
+	require.Less(t, took, gossip.Deadline)
+}
+
 func TestAMinorityOfRegionsCannotVouchAlone(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(5, 3)})
 	few, many := s.newRack("few", 5, s.Sites[0]), s.newRack("many", 5, s.Sites[6])

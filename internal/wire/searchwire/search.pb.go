@@ -86,6 +86,8 @@ type Message struct {
 	// The fleet's time as the sender knows it, in microseconds.
 	Epoch   uint32 `protobuf:"fixed32,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Reading int64  `protobuf:"varint,3,opt,name=reading,proto3" json:"reading,omitempty"`
+	// The run from whose start that time is counted.
+	Origin uint32 `protobuf:"fixed32,25,opt,name=origin,proto3" json:"origin,omitempty"`
 	// A lower bound on the receiver's clock when the message was made, derived from a reading that
 	// the receiver issued. Every age in the body counts back from it.
 	YourEpoch   uint32 `protobuf:"fixed32,4,opt,name=your_epoch,json=yourEpoch,proto3" json:"your_epoch,omitempty"`
@@ -100,7 +102,7 @@ type Message struct {
 	Sought []uint64 `protobuf:"fixed64,19,rep,packed,name=sought,proto3" json:"sought,omitempty"`
 	// The sender asks for the time, and a reply has the number of the question that it answers.
 	TimeQuestion uint64 `protobuf:"varint,20,opt,name=time_question,json=timeQuestion,proto3" json:"time_question,omitempty"`
-	// In a reply: for so much longer the sender, whose time has leapt, cannot vouch for it.
+	// In a reply: for so much longer the sender, which has taken its time from others, cannot vouch for it.
 	UnsureMs uint32 `protobuf:"varint,24,opt,name=unsure_ms,json=unsureMs,proto3" json:"unsure_ms,omitempty"`
 	// The sender reaches no witness of the time, so the receiver may be in a split too.
 	NoWitness bool `protobuf:"varint,21,opt,name=no_witness,json=noWitness,proto3" json:"no_witness,omitempty"`
@@ -171,6 +173,13 @@ func (x *Message) GetEpoch() uint32 {
 func (x *Message) GetReading() int64 {
 	if x != nil {
 		return x.Reading
+	}
+	return 0
+}
+
+func (x *Message) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
 	}
 	return 0
 }
@@ -1467,11 +1476,12 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xf9\x06\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\x91\a\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
-	"\areading\x18\x03 \x01(\x03R\areading\x12\x1d\n" +
+	"\areading\x18\x03 \x01(\x03R\areading\x12\x16\n" +
+	"\x06origin\x18\x19 \x01(\aR\x06origin\x12\x1d\n" +
 	"\n" +
 	"your_epoch\x18\x04 \x01(\aR\tyourEpoch\x12!\n" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +

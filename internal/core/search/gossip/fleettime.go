@@ -16,6 +16,8 @@ type fleetTime struct {
 	// local is the machine's last reading, and ahead what the fleet's time adds to it.
 	local clock.Time
 	ahead time.Duration
+	// origin is the run that began this count of time. It tells making up for a freeze from joining another count.
+	origin clock.Epoch
 
 	nextHeartbeat clock.Time
 }
@@ -23,7 +25,11 @@ type fleetTime struct {
 // Reading is the fleet's time at a reading of the machine's clock. Hosts date their reports by it.
 func (n *Node) Reading(now clock.Time) clock.Time { return now.Add(n.time.ahead) }
 
-func (n *Node) catchUp(reading clock.Time) {
+func (n *Node) catchUp(reading clock.Time, origin clock.Epoch) {
+	// Counts that began together are one.
+	if reading.Sub(n.now).Abs() < pauseThreshold {
+		n.time.origin = max(n.time.origin, origin)
+	}
 	// No clock runs for decades, and a leap that far would leave the fleet no time to count in.
 	if reading <= n.now || reading > clock.Forever/2 {
 		return
@@ -33,9 +39,10 @@ func (n *Node) catchUp(reading clock.Time) {
 		n.Counters.Leaps++
 		n.time.nextHeartbeat = reading
 		// The nodes of a new fleet leap only because they start one after another.
-		if !n.site.firstRun || n.now.Sub(n.site.started) > SilenceLimit {
+		if origin != n.time.origin && (!n.site.firstRun || n.now.Sub(n.site.started) > SilenceLimit) {
 			n.witness.leap(n.time.local)
 		}
+		n.time.origin = origin
 	}
 	// A leap is not time in which hosts could have been heard.
 	if n.now < n.site.partialUntil {

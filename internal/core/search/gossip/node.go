@@ -88,7 +88,7 @@ func NewNode(fleet *topology.Topology, self string, memory Memory, random *rand.
 	}
 	n.strain.sampleAt, n.witness = clock.Forever, witness{next: clock.Never, sureAt: clock.Never}
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
-	n.site = newSite(n.epoch, n.now, random)
+	n.site, n.time.origin = newSite(n.epoch, n.now, random), n.epoch
 	n.relayout(groups.NewLayout(fleet, self))
 	n.end()
 	return n
@@ -224,7 +224,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	if message.Version != wireVersion || !n.layout.HasSite(from) {
 		return
 	}
-	n.catchUp(clock.FromMicroseconds(message.Reading))
+	n.catchUp(clock.FromMicroseconds(message.Reading), clock.Epoch(message.Origin))
 	p := n.hear(from, message.Reply)
 	if p.clock.Epoch != 0 && p.clock.Epoch != clock.Epoch(message.Epoch) {
 		p.changedRun = n.now
@@ -286,7 +286,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 // send stamps a message with both clocks. The ages in it must be as of n.now.
 func (n *Node) send(to string, message *searchwire.Message) {
 	message.Version, message.Epoch, message.Reading = wireVersion, uint32(n.epoch), n.now.Microseconds()
-	message.Fleet = n.layout.Roster
+	message.Fleet, message.Origin = n.layout.Roster, uint32(n.time.origin)
 	if to == n.layout.Self {
 		message.YourEpoch, message.YourReading = message.Epoch, message.Reading
 		n.loopback = append(n.loopback, message)

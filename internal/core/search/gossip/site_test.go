@@ -187,7 +187,7 @@ func TestALeapOfTheFleetsTimeIsNoSilence(t *testing.T) {
 	for _, leap := range []time.Duration{pauseThreshold / 2, time.Hour} {
 		n := newLone()
 		n.tell(t, "h")
-		n.catchUp(n.now.Add(leap))
+		n.catchUp(n.now.Add(leap), n.epoch)
 		require.Equal(t, SilenceLimit, n.site.byID["h"].expectedUntil.Sub(n.now))
 	}
 }

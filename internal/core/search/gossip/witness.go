@@ -14,7 +14,7 @@ import (
 // until a message comes from one that did not, so it can be sure only by a reply to a question that it asks afterwards.
 // Any region may be the only one that did not freeze, so it asks them all.
 //
-// A node that has restarted takes its time from others, which may have frozen. So one whose time has leapt is unsure of
+// A node that has restarted takes its time from others, which may have frozen. So one that has joined their count is unsure of
 // it until every report from before has expired, and queries wait for that unless enough others are sure.
 //
 // The waits are on the machine's clock, since the reply of a region that froze for less long
