@@ -5,9 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"os"
+	"slices"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/node/search"
@@ -18,8 +20,7 @@ import (
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	service.Listed = n.listed
-	// A cluster of one site has its replicas there.
-	service.Stranded = func() bool { return n.Topology().SiteCount() == 1 && len(n.Host.Replicas()) == 0 }
+	service.Stranded = n.stranded
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()
 	}
@@ -29,6 +30,13 @@ func (n *Node) startSearch() error {
 	n.Go("search", service.Run)
 	n.Go("agents", n.shedAgents)
 	return nil
+}
+
+// stranded reports whether the node knows of no other site, and yet is not the root's only voter, as it would be in a cluster of one.
+func (n *Node) stranded() bool {
+	return n.Topology().SiteCount() == 1 && !slices.ContainsFunc(n.Host.Replicas(), func(status *wire.ReplicaStatus) bool {
+		return group.ID(status.Group) == group.Root && (status.Opening || status.Applied > 0 && len(status.Peers) <= 1)
+	})
 }
 
 // Agents only report, so a node that takes no reports takes none of their connections. That moves even
