@@ -249,12 +249,14 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 	s := w.session
 	for {
 		var busy chan struct{}
+		// A lease's context takes the lock to answer.
+		gaveUp := w.ctx.Err() != nil || !w.patient && !time.Now().Before(w.deadline)
 		s.mu.Lock()
 		switch l, earlier := s.leases[key], s.claims[key]; {
 		case w.stopSharing():
 			s.unlock()
 			return nil, earlier, nil
-		case w.ctx.Err() != nil || !w.patient && !time.Now().Before(w.deadline):
+		case gaveUp:
 			s.unlock()
 			return nil, nil, errStoppedWaiting
 		case s.closing || s.life.Err() != nil:

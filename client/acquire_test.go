@@ -370,3 +370,19 @@ func TestASecondAcquireKeepsThePlaceOfOneThatGivesUp(t *testing.T) {
 		})
 	}
 }
+
+// Such a context takes the session's lock to tell whether it has ended.
+func TestAnAcquireWorksUnderALeasesContext(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		acquire := func(ctx context.Context) (lease *client.Lease) {
+			outcome := start(func() (err error) { lease, err = s.session.Acquire(ctx, key); return err })
+			if ctx == s.Context() {
+				s.a.next().grant(7, at(1, 10, 0))
+			}
+			s.is(<-outcome, nil)
+			return lease
+		}
+		held := acquire(s.Context())
+		s.holds(acquire(held.Context()) == held, "the session has a second lease")
+	})
+}
