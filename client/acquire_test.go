@@ -371,6 +371,28 @@ func TestASecondAcquireKeepsThePlaceOfOneThatGivesUp(t *testing.T) {
 	}
 }
 
+// This is a known issue: the first one's place would grant the record without the second one's label.
+func TestASecondAcquireWithOtherOptionsStillLosesThePlace(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		ctx, stopFirst := context.WithCancel(s.Context())
+		defer stopFirst()
+		first := start(func() error { _, err := s.session.Acquire(ctx, key); return err })
+		place := s.a.next()
+		place.queue(at(1, 10, 0))
+		second := start(func() error { _, err := s.session.Acquire(s.Context(), key, client.InBundle("label")); return err })
+		s.a.expectNothing()
+		stopFirst()
+		cancel := s.a.next()
+		s.holds(cancel.GetCancel().GetRequestId() == place.GetAcquire().GetRequestId(), "the place was kept: %v", cancel)
+		cancel.succeed()
+		s.is(<-first, client.ErrRefused)
+		anew := s.a.next()
+		s.holds(anew.GetAcquire().GetQueue() && anew.GetAcquire().GetBundle() == "label", "the second did not queue anew: %v", anew)
+		anew.grant(7, at(1, 10, 0))
+		s.is(<-second, nil)
+	})
+}
+
 // Such a context takes the session's lock to tell whether it has ended.
 func TestAnAcquireWorksUnderALeasesContext(t *testing.T) {
 	playAlone(t, func(s *scene) {

@@ -9,4 +9,5 @@
 
 A first version awaited only hosts whose reporters had used another site. But a site that is dead looks like one that is cut off and goes on taking reports.
 
-**What is left,** from reading: a retired region leaves no member to await its hosts, and no member knows those that joined a site after it was cut off or, if it has restarted since, any of a dead site's.
+**What is left:** a retired region leaves no member to await its hosts, and no member knows those that joined a site after it was cut off or, if it has restarted since, any of a dead site's.
+The simulator shows each: `TestTheHostsOfARetiredRegionAreStillForgotten`, `TestHostsThatJoinACutOffSiteAreStillForgottenWhenItIsRetired` and `TestADeadSitesHostsAreStillForgottenIfMembersRestartBeforeItIsRetired`.

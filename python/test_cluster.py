@@ -6,6 +6,7 @@ import unittest
 import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import kestrel
 
@@ -63,6 +64,19 @@ class ClusterTest(ClusterCase):
         self.eventually(lambda: not self.client.get(self.key).owner)
         record = self.client.transport.call("Ownership/Get", {"key": self.key})["record"]
         self.assertEqual(record["pool"], self.id() + "-own")
+
+    def test_a_handed_record_still_changes_pools_if_its_session_ends_first(self) -> None:
+        """A known issue: the cell cannot tell this session from one that wanted the record."""
+        owner = self.session("owner", pool=self.id() + "-own")
+        bystander = self.session("leaver", pool=self.id() + "-other")
+        bystander.acquire(self.key + "2")
+        lease = owner.acquire(self.key)
+        with mock.patch.object(bystander, "_give_back"):
+            owner._call("Release", key=self.key, fence=lease.fence, to="leaver")
+            bystander.close()
+        self.eventually(lambda: not self.client.get(self.key).owner)
+        record = self.client.transport.call("Ownership/Get", {"key": self.key})["record"]
+        self.assertEqual(record["pool"], self.id() + "-other")
 
     def test_a_request_ends_when_its_record_is_handed_to_another_pool(self) -> None:
         owner, asker = self.session("owner", pool="pool"), self.session("asker", pool="pool")
