@@ -317,7 +317,7 @@ func TestOnlyWhoeverChoseItsIDCancelsAnUnknownAcquire(t *testing.T) {
 
 func TestSessionThatMissedRevocationsLosesItsAttachment(t *testing.T) {
 	const revocations = 1100
-	c := newCluster(t)
+	c := newLoneCluster(t)
 	api := c.api("r0-s1", auth.Anyone)
 	token := c.session(api, "deaf")
 	var revoking sync.WaitGroup

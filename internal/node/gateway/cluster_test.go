@@ -62,8 +62,8 @@ func newCluster(t *testing.T) *cluster {
 	return newLoneCluster(t)
 }
 
-// newLoneCluster is for a test whose answer must come within the answer's margin. Under the race detector, the
-// clusters of parallel tests can hold the whole process still for about as long.
+// newLoneCluster is for a test whose answer must come within the answer's margin, or whose work must fit in one
+// TTL. Under the race detector, the clusters of parallel tests can hold the whole process still.
 func newLoneCluster(t *testing.T) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
