@@ -8,5 +8,5 @@
   The [earlier fix](bug-answers-late-under-race-detector.md) moved two tests out of the crowd, and left the crowd.
 - **Fix:** CI runs two tests at a time under the race detector, as `go test` does on two cores. That test runs alone. No deadline, fault, load or assertion changed.
   On a busy machine a timer in the process was late by up to 27 ms on average over 2 s with 32 at once, and by 1.3 ms with two.
-- **Cost:** the package's parallel tests take about 108 s under the race detector, from 28 s on an idle machine.
+- **Cost:** the package's parallel tests took 108 s under the race detector on a busy machine. With 32 at once they took 28 s on an idle one.
 - **Test:** the same tests.
