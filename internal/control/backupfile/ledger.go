@@ -1,6 +1,7 @@
 package backupfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -24,6 +26,7 @@ const LedgerName = "kestrel-generations.yaml"
 const (
 	ledgerVersion = 1
 	lockPatience  = 5 * time.Second
+	maxLinks      = 40
 )
 
 // ErrSpent says that a generation is not above one that an earlier restore entered.
@@ -98,15 +101,38 @@ func unrestored(clusterID string, incarnation uint64) Restore {
 	return Restore{ClusterID: fmt.Sprintf("%s/%d", clusterID, incarnation)}
 }
 
-// lockLedger waits a little for another command, which holds the lock for one write.
-func lockLedger(path string) (io.Closer, error) {
-	dir := filepath.Dir(path)
-	if _, err := os.Stat(dir); err != nil {
-		return nil, err
+// followLinks returns the file that a path stands for, which need not exist. Its folder must.
+func followLinks(path string) (string, error) {
+	for range maxLinks {
+		// Cleaning a path would take a ".." back through a linked folder by its name alone.
+		dir, name := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(cmp.Or(dir, "."))
+		if err != nil {
+			return "", err
+		}
+		file := filepath.Join(dir, name)
+		if path, err = os.Readlink(file); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EINVAL) {
+			return file, nil
+		} else if err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(path) {
+			path = dir + string(filepath.Separator) + path
+		}
+	}
+	return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
+}
+
+// lockLedger waits a little for another command, which holds the lock for one write. It returns the file to
+// write: replacing a link would hide the restore from all who share its target.
+func lockLedger(path string) (string, io.Closer, error) {
+	path, err := followLinks(path)
+	if err != nil {
+		return "", nil, err
 	}
 	for deadline := time.Now().Add(lockPatience); ; time.Sleep(lockPatience / 100) {
-		if lock, err := datadir.Lock(dir); !errors.Is(err, datadir.ErrInUse) || time.Now().After(deadline) {
-			return lock, err
+		if lock, err := datadir.Lock(filepath.Dir(path)); !errors.Is(err, datadir.ErrInUse) || time.Now().After(deadline) {
+			return path, lock, err
 		}
 	}
 }
@@ -117,7 +143,7 @@ func NoteBackup(path string, generation uint32, summary *kestrelv1.BackupSummary
 	if l, err := readLedger(path); err != nil || l.covers(line) {
 		return err
 	}
-	lock, err := lockLedger(path)
+	path, lock, err := lockLedger(path)
 	if err != nil {
 		return err
 	}
@@ -143,7 +169,7 @@ func Covers(path string, generation uint32, summary *kestrelv1.BackupSummary) (b
 // The highest generation may be claimed again only to resume: by the cluster that is in it, or that
 // never got there. The ID alone shows neither, since wiped sites can found a cluster under it again.
 func Claim(path string, restore Restore, entered, dryRun bool) error {
-	lock, err := lockLedger(path)
+	path, lock, err := lockLedger(path)
 	if err != nil {
 		return err
 	}

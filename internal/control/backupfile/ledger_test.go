@@ -1,6 +1,7 @@
 package backupfile
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -58,4 +59,29 @@ func TestAPendingLineOfGenerationZeroStillCovers(t *testing.T) {
 	covered, err := Covers(path, 0, &kestrelv1.BackupSummary{ClusterId: "id", Incarnation: 7})
 	require.NoError(t, err)
 	require.True(t, covered)
+}
+
+func TestALedgerIsWrittenWhereItsLinkLeads(t *testing.T) {
+	for _, exists := range []bool{true, false} {
+		dir := t.TempDir()
+		require.NoError(t, os.MkdirAll(filepath.Join(dir, "disk", "backups"), 0o700))
+		require.NoError(t, os.Symlink("disk/backups", filepath.Join(dir, "backups")))
+		shared, linked := filepath.Join(dir, "disk", "shared.yaml"), filepath.Join(dir, "backups", LedgerName)
+		require.NoError(t, os.Symlink("../shared.yaml", linked))
+		if exists {
+			require.NoError(t, NoteBackup(shared, 0, &kestrelv1.BackupSummary{ClusterId: "first"}))
+		}
+		require.NoError(t, NoteBackup(linked, 1, &kestrelv1.BackupSummary{ClusterId: "second"}))
+		require.ErrorIs(t, Claim(shared, Restore{Generation: 1, ClusterID: "third"}, false, true), ErrSpent)
+		require.NoError(t, Claim(linked, Restore{Generation: 2, ClusterID: "third"}, false, false))
+		require.ErrorIs(t, Claim(shared, Restore{Generation: 2, ClusterID: "fourth"}, false, true), ErrSpent)
+	}
+}
+
+func TestALedgerWhoseLinkLeadsNowhereIsNotReplaced(t *testing.T) {
+	for _, target := range []string{"unmounted/ledger.yaml", LedgerName} {
+		linked := filepath.Join(t.TempDir(), LedgerName)
+		require.NoError(t, os.Symlink(target, linked))
+		require.Error(t, Claim(linked, Restore{Generation: 1, ClusterID: "second"}, false, false))
+	}
 }
