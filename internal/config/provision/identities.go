@@ -101,20 +101,17 @@ func (d Dir) Revoke(serialOrIdentity string) ([]*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	var matching, fresh []*x509.Certificate
+	var matching []*x509.Certificate
 	for _, cert := range issued {
 		id, _ := pki.IdentityOf(cert.Certificate)
 		if id.String() == serialOrIdentity || pki.Serial(cert.Certificate) == strings.TrimLeft(strings.ToLower(serialOrIdentity), "0") {
 			matching = append(matching, cert.Certificate)
-			if !cert.Revoked {
-				fresh = append(fresh, cert.Certificate)
-			}
 		}
 	}
 	if len(matching) == 0 {
 		return nil, fmt.Errorf("%q: %w", serialOrIdentity, ErrNoMatch)
 	}
-	if err := authority.Revoke(fresh...); err != nil {
+	if err := authority.Revoke(matching...); err != nil {
 		return nil, err
 	}
 	return matching, d.shareTrust(authority)

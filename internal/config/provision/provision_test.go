@@ -75,6 +75,39 @@ func TestFleetGrowsAndRevokes(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestARevocationReachesSitesThatStillTrustARetiredAuthority(t *testing.T) {
+	fleet, options := topologytest.Reference(1, 1), Options{DataRoot: "/data"}
+	for name, revoke := range map[string]func(Dir) error{
+		"revoke":  func(dir Dir) error { _, err := dir.Revoke("node/r0-s0"); return err },
+		"restore": func(dir Dir) error { _, err := dir.InitForRestore(fleet, options); return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, late := Dir(t.TempDir()), t.TempDir()
+			require.NoError(t, dir.Init(fleet, options))
+			oldNode := tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate(t, dir.Site("r0-s0"))}}
+			require.NoError(t, dir.AddAuthority())
+			_, err := dir.SwitchAuthority()
+			require.NoError(t, err)
+			require.NoError(t, os.CopyFS(late, os.DirFS(dir.Operator())))
+			require.NoError(t, os.Chmod(pki.FilesIn(late).Key, 0o600))
+			waiting, err := dir.RetireAuthority()
+			require.NoError(t, err)
+			require.Empty(t, waiting)
+			verify := func() error {
+				list, err := os.ReadFile(pki.FilesIn(dir.Authority()).Revoked)
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(pki.FilesIn(late).Revoked, list, 0o644))
+				config, err := pki.ClientConfig(late)
+				require.NoError(t, err)
+				return config.VerifyConnection(oldNode)
+			}
+			require.NoError(t, verify())
+			require.NoError(t, revoke(dir))
+			require.ErrorContains(t, verify(), "revoked")
+		})
+	}
+}
+
 func certificate(t *testing.T, dir string) *x509.Certificate {
 	certs, err := pki.ReadCertificates(pki.FilesIn(dir).Cert)
 	require.NoError(t, err)

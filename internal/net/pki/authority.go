@@ -128,7 +128,7 @@ func (a *Authority) PassTo(clusterID string) error {
 	}
 	var nodes []*x509.Certificate
 	for _, cert := range issued {
-		if id, _ := IdentityOf(cert.Certificate); id.Role == auth.RoleNode && !cert.Revoked {
+		if id, _ := IdentityOf(cert.Certificate); id.Role == auth.RoleNode {
 			nodes = append(nodes, cert.Certificate)
 		}
 	}

@@ -47,15 +47,19 @@ func (a *Authority) List() ([]Issued, error) {
 	return issued, nil
 }
 
-// Revoke adds certificates to the authority's RevokedFile. The caller excludes other revocations.
+// Revoke adds certificates to the authority's RevokedFile, unless they are in it. That goes for those of a retired
+// authority too, which a site trusts until it has the new CAFile. The caller excludes other revocations.
 func (a *Authority) Revoke(certs ...*x509.Certificate) error {
 	list, err := a.readRevoked()
 	if err != nil {
 		return err
 	}
-	entries := list.RevokedCertificateEntries
+	entries, listed := list.RevokedCertificateEntries, map[string]bool{}
+	addSerials(listed, list)
 	for _, cert := range certs {
-		entries = append(entries, x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: time.Now()})
+		if !listed[Serial(cert)] {
+			entries = append(entries, x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: time.Now()})
+		}
 	}
 	return a.writeRevoked(new(big.Int).Add(list.Number, big.NewInt(1)), entries)
 }
