@@ -3,6 +3,7 @@ package acceptance
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"strings"
 	"syscall"
 	"time"
@@ -29,6 +30,8 @@ var commandTests = map[string]func(user){
 	"stray-handoff":    holdPassesAStrayRecordToThePool,
 	"program-exits":    programEndsItsLease,
 	"program-recalled": programIsStoppedBeforeItsLeaseEnds,
+	"program-queued":   queuedProgramIsStoppedCleanly,
+	"stop-unopened":    stopBeforeTheSessionOpensIsClean,
 	"program-lost":     programIsKilledWithItsLease,
 }
 
@@ -238,6 +241,27 @@ func programEndsItsLease(u user) {
 	record := u.record(u.dial(0), u.key)
 	require.Equal(u, fmt.Sprint("fence ", fence), string(record.Value))
 	require.Empty(u, record.Owner)
+}
+
+func queuedProgramIsStoppedCleanly(u user) {
+	u.hold(0)
+	ran := u.file("ran", nil)
+	u.queue(1, "--", "sh", "-c", "echo yes >"+ran).signal(syscall.SIGTERM).exits(0)
+	require.Empty(u, u.words(ran))
+}
+
+func stopBeforeTheSessionOpensIsClean(u user) {
+	for _, command := range [][]string{{"hold", u.key}, {"standby"}} {
+		mute, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(u, err)
+		u.Cleanup(func() { mute.Close() })
+		opening := u.start(launchtest.Binary(u), append(command, "--addr", mute.Addr().String(), "--timeout", patience.String())...)
+		require.NoError(u, mute.(*net.TCPListener).SetDeadline(time.Now().Add(patience)))
+		conn, err := mute.Accept()
+		require.NoError(u, err)
+		u.Cleanup(func() { conn.Close() })
+		opening.signal(syscall.SIGTERM).exits(0)
+	}
 }
 
 // holdWith runs a script under the lease, and returns once the script has saved something.

@@ -164,14 +164,12 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 	defer cancel()
 	session, err := h.Open(bounded, controller)
 	if err != nil {
-		return err
+		return unlessStopped(ctx, err)
 	}
 	lease, err := terms.take(ctx, bounded, session, h.record)
 	if err != nil {
+		err = unlessStopped(ctx, err)
 		_ = h.close(session, farewellTime)
-		if ctx.Err() != nil && h.program == nil {
-			return nil
-		}
 		return err
 	}
 
@@ -210,6 +208,14 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 			return nil
 		}
 	}
+}
+
+// unlessStopped is for a command that runs until a signal, which is no failure however early it comes.
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 func (h *holder) lost(session *client.Session, lease *client.Lease) error {

@@ -27,7 +27,7 @@ func standbyCommand() *cobra.Command {
 		controller.Notify = func(event client.Event) { _ = c.printEvent(event.Kind, event.Lease) }
 		session, err := c.Open(ctx, *controller)
 		if err != nil {
-			return err
+			return unlessStopped(ctx, err)
 		}
 		// A cell without a majority must not keep this process from standing by with the others.
 		for session.WaitStandby(ctx) != nil && ctx.Err() == nil {
