@@ -222,6 +222,14 @@ class MoveTest(unittest.TestCase):
             self.assertEqual((request["fence"], request["bundle_fences"]), (1, [2, 3]))
         self.assertTrue(self.session.calls.empty())
 
+    def test_an_invalid_release_is_no_success_and_is_not_repeated_for_good(self) -> None:
+        lease = self.session.acquire("h/a")
+        self.session.failures += [kestrel.Invalid("unknown home")] * 2
+        self.session.released.set()
+        self.assertRaises(kestrel.Unknown, lease.release)
+        self.assertTrue(self.session.acquire("h/a").held)
+        self.assertEqual(self.session.calls.qsize(), 2)
+
     def test_many_leases_take_few_threads(self) -> None:
         for i in range(200):
             self.session.acquire(f"h/{i}")

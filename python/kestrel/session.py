@@ -253,7 +253,7 @@ class Session:
         terms = {"to_pool": to_pool, "no_return": to_pool, "declined": declined}
         while left:
             (key, fence), *left = left
-            with suppress(Fenced, NotFound, Invalid):
+            with suppress(Fenced, NotFound):
                 mates = [number for _, number in left]
                 self._call("Release", key=key, fence=fence, bundle_fences=mates, **terms)
                 return

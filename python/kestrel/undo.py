@@ -5,7 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
-from .errors import Error
+from .errors import Error, Invalid
 
 RETRY_SECONDS = 0.2
 # Each home has threads of its own, so that a cell that is down holds up no other.
@@ -17,7 +17,7 @@ _Job = tuple[Debts, Callable[[], None]]
 
 
 class Undoer:
-    """Repeats each job until it raises no Error, or the session is closed. The session's lock guards it."""
+    """Repeats each job until it succeeds or is invalid, or the session is closed, whose lock guards it."""
 
     def __init__(self, changed: threading.Condition, closed: threading.Event) -> None:
         self._changed, self._closed = changed, closed
@@ -58,6 +58,9 @@ class Undoer:
             while not self._closed.is_set():
                 try:
                     job()
+                    break
+                except Invalid:
+                    # The home is gone, and its leases with it.
                     break
                 except Error:
                     self._closed.wait(RETRY_SECONDS)
