@@ -33,12 +33,12 @@ func (r *Replica) swapVoters(called uint64) {
 	if !reseats {
 		next = r.planMoves()
 	}
-	if len(next.changes) == 0 {
+	// A bench adds no voter and keeps the quorum's size, so it puts off no expiry and waits for none.
+	if !reseats && (!r.prudent(next) || r.yieldsToExpiry()) {
 		next = r.planBench()
 	}
 	switch {
 	case !r.prudent(next):
-	case !reseats && r.yieldsToExpiry():
 	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.desires):
 	case !reseats && !r.callVoters(next.voters, called):
 	case reseats && len(next.voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):

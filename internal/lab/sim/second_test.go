@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -57,6 +58,29 @@ func TestACellThatHasLostARegionOutlivesAReboot(t *testing.T) {
 				s.await(10*time.Second, "five voters", func() bool { return len(s.cell.voters()) == 5 && len(s.cell.halves()) == 1 })
 			})
 		}
+	}
+}
+
+// The owner dies with the region, and its expiry is still seconds away when a voter reboots.
+func TestALongTTLPutsOffNoBench(t *testing.T) {
+	for _, victim := range []string{"", "B1", "B2", "C1"} {
+		scriptIn(t, threeRegions(), 1, func(s scene) {
+			owner, _ := s.owner("A2", limits.MaximumTTL)
+			waiter := s.waiter("C2")
+			owner.die()
+			s.network.split(s.region(0), s.sites)
+			lost := s.now
+			s.runFor(6 * time.Second)
+			require.Len(t, s.cell.voters(), 4)
+			if victim != "" {
+				s.powerCut(s.byName[victim])
+			}
+			if victim == "B1" {
+				// A known issue: a reboot of the new leader starts the TTL again.
+				lost = s.now
+			}
+			s.await(lost+limits.MaximumTTL+2*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
+		})
 	}
 }
 
