@@ -22,6 +22,8 @@ const (
 	outcomePeriod = 100 * time.Millisecond
 	// slackPatience is how long a move waits for its target to have a leader and a voter to spare.
 	slackPatience = 2 * time.Second
+	// ownerPatience is how long a move waits for owners to expire.
+	ownerPatience = limits.MaximumTTL + slackPatience
 	// announcePatience is how long a parent has to note a move.
 	announcePatience = 4 * time.Second
 	// Before a home is frozen, the connections that will carry it get so much padding, and so many
@@ -124,12 +126,14 @@ func (s *Steward) readyMove(ctx context.Context, from group.ID, to *wire.Quorum)
 		return nil, err
 	}
 	live := s.prepare(ctx, from, target)
-	for deadline := time.Now().Add(limits.MaximumTTL + slackPatience); live; _, live = pause(ctx, outcomePeriod, nil) {
-		if target, err = s.fitTarget(ctx, to); err != nil || time.Now().After(deadline) || s.allHeard(ctx, from) {
+	for deadline := time.Now().Add(ownerPatience); live; _, live = pause(ctx, outcomePeriod, nil) {
+		target, err = s.fitTarget(ctx, to)
+		if ctx.Err() == nil && (err != nil || time.Now().After(deadline) || s.allHeard(ctx, from)) {
 			return target, err
 		}
 	}
-	return nil, fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
+	return nil, fmt.Errorf("%w: the time ran out before the move began; it waits up to %v while an owner in %v is silent or cut off",
+		route.ErrRefused, ownerPatience, from)
 }
 
 func (s *Steward) fitTarget(ctx context.Context, to *wire.Quorum) (*wire.ReplicaStatus, error) {

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,44 +18,65 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// prepareMove has a source that finds its leader after 5 s. Its target stops answering once silent says so.
+func prepareMove(t *testing.T, silent func(warmed bool) bool) (ready func(context.Context) error, ledFrom time.Time) {
+	hub, base, table := transporttest.NewHub(), topologytest.Reference(2, 1), route.NewTable()
+	t.Cleanup(hub.Close)
+	var warmed atomic.Bool
+	prober := func(network transport.Network, replicas ...*wire.ReplicaStatus) *probe.Prober {
+		p := probe.New(network, table, func() []*wire.ReplicaStatus { return replicas }, false)
+		network.Handle(transport.KindDirectory, func(from string, payload []byte) {
+			message := &wire.DirectoryMessage{}
+			require.NoError(t, message.UnmarshalVT(payload))
+			if len(message.WarmRequests) > 0 {
+				warmed.Store(true)
+			} else if !silent(warmed.Load()) {
+				p.Receive(from, message)
+			}
+		})
+		return p
+	}
+	target := &wire.Quorum{Group: uint64(firstCell + 1), Voters: []string{"r1-s0"}}
+	voters := []*wire.ReplicaStatus_Peer{{Site: "r1-s0", Voter: true, Standing: true}}
+	prober(hub.Join("r1-s0"), &wire.ReplicaStatus{Group: target.Group, Leading: true, Leader: "r1-s0", Peers: voters})
+	network, layout := hub.Join("r0-s0"), func() *topology.Topology { return base }
+	source := serveCell(t, network, "r0-s0")
+	source.ledFrom = time.Now().Add(5 * time.Second)
+	table.Learn(firstCell, []string{"r0-s0"}, 0)
+	caller := route.NewCaller(route.Config{Site: "r0-s0", Network: network, Topology: layout, Table: table})
+	t.Cleanup(caller.Close)
+	s := &Steward{Config: Config{Site: "r0-s0", Network: network, Topology: layout, Caller: caller, Prober: prober(network)}}
+	_, err := caller.Stats(t.Context(), firstCell, "")
+	require.NoError(t, err)
+	return func(ctx context.Context) error {
+		_, err := s.readyMove(ctx, firstCell, target)
+		return err
+	}, source.ledFrom
+}
+
 func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 	for _, dies := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			hub, base, table := transporttest.NewHub(), topologytest.Reference(2, 1), route.NewTable()
-			defer hub.Close()
-			var dead atomic.Bool
-			prober := func(network transport.Network, replicas ...*wire.ReplicaStatus) *probe.Prober {
-				p := probe.New(network, table, func() []*wire.ReplicaStatus { return replicas }, false)
-				network.Handle(transport.KindDirectory, func(from string, payload []byte) {
-					message := &wire.DirectoryMessage{}
-					require.NoError(t, message.UnmarshalVT(payload))
-					if len(message.WarmRequests) > 0 {
-						dead.Store(dies)
-					} else if !dead.Load() {
-						p.Receive(from, message)
-					}
-				})
-				return p
-			}
-			target := &wire.Quorum{Group: uint64(firstCell + 1), Voters: []string{"r1-s0"}}
-			voters := []*wire.ReplicaStatus_Peer{{Site: "r1-s0", Voter: true, Standing: true}}
-			prober(hub.Join("r1-s0"), &wire.ReplicaStatus{Group: target.Group, Leading: true, Leader: "r1-s0", Peers: voters})
-			network, layout := hub.Join("r0-s0"), func() *topology.Topology { return base }
-			source := serveCell(t, network, "r0-s0")
-			source.ledFrom = time.Now().Add(5 * time.Second)
-			table.Learn(firstCell, []string{"r0-s0"}, 0)
-			caller := route.NewCaller(route.Config{Site: "r0-s0", Network: network, Topology: layout, Table: table})
-			defer caller.Close()
-			s := &Steward{Config: Config{Site: "r0-s0", Network: network, Topology: layout, Caller: caller, Prober: prober(network)}}
-			_, err := caller.Stats(t.Context(), firstCell, "")
-			require.NoError(t, err)
-
-			if _, err = s.readyMove(t.Context(), firstCell, target); dies {
+			ready, ledFrom := prepareMove(t, func(warmed bool) bool { return warmed && dies })
+			if err := ready(t.Context()); dies {
 				require.ErrorIs(t, err, route.ErrRefused)
 			} else {
 				require.NoError(t, err)
-				require.False(t, time.Now().Before(source.ledFrom), "only a leader knows whether an owner is unheard")
+				require.False(t, time.Now().Before(ledFrom), "only a leader knows whether an owner is unheard")
 			}
 		})
 	}
+}
+
+// The time runs out while the target's answer is on its way.
+func TestAMoveThatRunsOutOfTimeDoesNotBlameItsTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		deadline, _ := ctx.Deadline()
+		ready, _ := prepareMove(t, func(bool) bool { return time.Until(deadline) < 3*outcomePeriod })
+		err := ready(ctx)
+		require.ErrorIs(t, err, route.ErrRefused)
+		require.ErrorContains(t, err, "the time ran out")
+	})
 }

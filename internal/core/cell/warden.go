@@ -223,11 +223,11 @@ func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) 
 	return held, sites
 }
 
-// expiryNear reports whether an owner has gone unheard, or says that it is cut off.
+// expiryNear reports whether an owner has gone unheard, or says that it is cut off when it should have been proven.
 func (c *Cell) expiryNear() bool {
 	near := false
 	c.state.Sessions(func(session lease.Session) bool {
-		near = session.Held > 0 && (!c.stands(session, heard) || c.witness.cutOff(session.ID))
+		near = session.Held > 0 && (!c.stands(session, heard) || c.witness.cutOff(session.ID) && !c.witness.isNew(session.ID))
 		return !near
 	})
 	return near

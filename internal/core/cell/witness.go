@@ -157,6 +157,12 @@ func (w *witness) cutOff(session lease.SessionID) bool {
 	return w.voter.CutOff(session)
 }
 
+func (w *witness) isNew(session lease.SessionID) bool {
+	w.Lock()
+	defer w.Unlock()
+	return w.voter.New(session)
+}
+
 func (w *witness) missed() []uint64 {
 	w.Lock()
 	defer w.Unlock()

@@ -67,3 +67,21 @@ func TestACutOwnerThatArrivesSilentHasNoTimeBeyondTheBound(t *testing.T) {
 		require.GreaterOrEqual(t, spent+lasts, sessionTTL-mostHold, "TTL %v", sessionTTL)
 	}
 }
+
+func TestASessionIsNewUntilAProofAMoveOrTheEndOfItsGrace(t *testing.T) {
+	for name, end := range map[string]func(*crowd){
+		"a proof":   func(c *crowd) { c.step(0, noneSlow) },
+		"a move":    func(c *crowd) { c.arrive(0) },
+		"a restart": func(c *crowd) { c.Voter = NewVoter(6, lag, c.now) },
+		"time":      func(c *crowd) { c.run(grace, func(uint64) (bool, bool) { return true, true }) },
+	} {
+		c := startCrowd(ttl)
+		c.sessions[0].Attachment = 6
+		c.step(1, noneSlow)
+		require.True(t, c.CutOff(1) && c.New(1), name)
+		end(c)
+		c.step(1, noneSlow)
+		require.True(t, c.CutOff(1), name)
+		require.False(t, c.New(1), name)
+	}
+}

@@ -74,7 +74,7 @@ func (v *Voter) weigh(t *timer, renewal row) {
 		if t.unproven || !t.trusted {
 			t.provenSince = v.clock
 		}
-		t.unproven, t.slow, t.trusted = false, false, true
+		t.unproven, t.slow, t.trusted, t.newUntil = false, false, true, longAgo
 		if t.TTL > LongTTL && t.sequence > 0 && v.now-t.returnedAt < staleFor {
 			// Its own TTL has room for a renewal from before a fault, and the time for a proof has not.
 			t.provenAt = max(t.provenAt, v.clock)

@@ -57,6 +57,8 @@ type timer struct {
 	deadline, provenAt time.Duration
 	// owesProofSince is provenAt without any grace, which is part of the time for a proof and does not add to it.
 	owesProofSince time.Duration
+	// newUntil is the real time up to which a session that has just attached by itself may lack its first proof.
+	newUntil time.Duration
 	// homeCameAt is when a home last arrived with the session.
 	homeCameAt time.Duration
 	// grantedAt is when it was last sent a grant while it was proven.
@@ -202,6 +204,8 @@ func (v *Voter) update(session lease.Session) *timer {
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo
+		} else {
+			t.newUntil = v.now + grace
 		}
 	}
 	adopted := t.adoption
@@ -326,4 +330,11 @@ func (v *Voter) Steady(session lease.SessionID) bool {
 func (v *Voter) CutOff(session lease.SessionID) bool {
 	t := v.timers[session]
 	return t != nil && t.unproven && !t.slow && v.now-max(t.heardAt, t.distrustedAt) < forgetAfter
+}
+
+// New reports whether the session has only just attached, and has not been proven yet. Until an answer has reached its
+// site, the renewals of a healthy one say that it is cut off. One that a home has brought along is not new.
+func (v *Voter) New(session lease.SessionID) bool {
+	t := v.timers[session]
+	return t != nil && v.now < t.newUntil
 }

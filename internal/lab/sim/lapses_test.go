@@ -111,6 +111,20 @@ func TestMovesWaitForAnOwnerThatSaysItIsCutOff(t *testing.T) {
 	})
 }
 
+// A session's first renewals say that it is cut off, since none has been answered yet.
+func TestMovesDoNotWaitForAHealthyOwnerThatHasJustBegun(t *testing.T) {
+	for _, site := range []string{"A2", "B2", "E2"} {
+		script(t, func(s scene) {
+			leader := s.byName["A1"].members[0].core
+			s.runFor(time.Second)
+			owner := s.addController(s.byName[site], &wire.Controller{Name: "owner"}, 0)
+			owner.acquire(key, true, "")
+			require.False(t, s.runUntil(5*time.Second, func() bool { return leader.Status().ExpiryNear }), site)
+			require.True(t, owner.holds(key))
+		})
+	}
+}
+
 // A known issue. Voters that all restart cannot know when they last vouched for the owner, and so wait a whole TTL.
 func TestAPowerCutStillTakesALongTTLPastTheBound(t *testing.T) {
 	script(t, func(s scene) {
