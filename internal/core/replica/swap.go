@@ -31,11 +31,7 @@ func (r *Replica) swapVoters(called uint64) {
 	next := r.planReseat()
 	reseats := r.prudent(next)
 	if !reseats {
-		next = r.planMoves()
-	}
-	// A bench adds no voter and keeps the quorum's size, so it puts off no expiry and waits for none.
-	if !reseats && (!r.prudent(next) || r.yieldsToExpiry()) {
-		next = r.planBench()
+		next = r.planTimely()
 	}
 	switch {
 	case !r.prudent(next):
@@ -46,6 +42,18 @@ func (r *Replica) swapVoters(called uint64) {
 		r.steering.joinedAt = r.now
 		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, next.changes, nil)
 	}
+}
+
+// planTimely is the move or the bench that need not wait for an expiry, if any. A bench starts no TTL again,
+// and puts off an expiry only by its own two writes. That matters only on slow disks.
+func (r *Replica) planTimely() swap {
+	if moves := r.planMoves(); r.prudent(moves) && !r.yieldsToExpiry() {
+		return moves
+	}
+	if bench := r.planBench(); r.prudent(bench) && (r.diskDelay() == 0 || !r.yieldsToExpiry()) {
+		return bench
+	}
+	return swap{}
 }
 
 func (r *Replica) promotable(learner uint64) bool {

@@ -84,6 +84,21 @@ func TestALongTTLPutsOffNoBench(t *testing.T) {
 	}
 }
 
+func TestOnSlowDisksABenchPutsOffNoFailover(t *testing.T) {
+	for sync := 1100 * time.Millisecond; sync < 2*time.Second; sync += 200 * time.Millisecond {
+		scriptIn(t, threeRegions(), 1, func(s scene) {
+			owner, _ := s.owner("A2", limits.MaximumTTL)
+			waiter := s.waiter("C2")
+			s.syncTime, s.steadySyncs = sync, true
+			s.runFor(6 * time.Second)
+			owner.die()
+			s.network.split(s.region(0), s.sites)
+			s.await(limits.MaximumTTL+2*sync, "the waiter's turn", func() bool { return waiter.holds(key) })
+			s.await(8*sync, "the bench", func() bool { return len(s.cell.voters()) == 4 })
+		})
+	}
+}
+
 func TestAnOperatorsWordRevivesABareMajority(t *testing.T) {
 	for name, rebooted := range map[string][]string{"one reboot in mid-failover": {"C1"}, "a power cut": {"B1", "B2", "C1"}} {
 		scriptIn(t, threeRegions(), 1, func(s scene) {
