@@ -167,6 +167,27 @@ func TestAWriteThatIsSavedInDoubtEarnsTheNextNoFreshStart(t *testing.T) {
 	}
 }
 
+func TestPromptWritesInDoubtAreNotCalledSlow(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		putAsync(lease, "late")
+		s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
+		s.a.confirm()
+		time.Sleep(4 * time.Second)
+		s.a.locked(func() { s.a.blocked, s.a.blockedCells = false, nil })
+		for version := range uint64(4) {
+			waiting := s.a.next()
+			putAsync(lease, "the next")
+			time.Sleep(500 * time.Millisecond)
+			s.a.locked(func() {
+				s.holds(s.a.lastRenewal.Slow == (version < 2), "slow is %v after %d saved writes", s.a.lastRenewal.Slow, version)
+			})
+			waiting.succeed(4 + version)
+		}
+		s.is(lease.Err(), client.ErrDoubt)
+	})
+}
+
 func TestACursorSaysWhetherItsAttachmentIsIdle(t *testing.T) {
 	play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
 		s.a.push(at(2, 20, 0))

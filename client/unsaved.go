@@ -12,6 +12,8 @@ const (
 	refusalMargin = time.Second
 	// An owner in doubt has given its write up, so that outcome earns no fresh start for the writes that follow within relapseWithin.
 	relapseWithin = 3 * time.Second
+	// A write that is dealt with this soon is in time, even in doubt.
+	promptWithin = 3 * time.Second
 )
 
 // reviewUnsaved finds the cells in which the session has yet to show that it gets a write through. A node judges by
@@ -43,7 +45,8 @@ func noteOutcome(o *operation, verdict pipeline.Verdict, now time.Time) {
 		return
 	}
 	if line := w.mutations[0].Lease.line; line != nil {
-		if line.alive {
+		// To be called slow keeps the leases in doubt, so an owner that writes on needs another way to show that it is well.
+		if line.alive || now.Sub(o.SubmittedAt()) < promptWithin {
 			line.tooLateAt = time.Time{}
 		} else if line.unsaved {
 			line.tooLateAt = now
