@@ -86,12 +86,16 @@ func (l *Lease) Err() error {
 }
 
 // Deadline is when the lease falls into doubt unless another renewal is confirmed. It is the zero
-// time once the lease has ended.
+// time once the lease has ended, and only then.
 func (l *Lease) Deadline() time.Time {
 	l.session.mu.Lock()
 	defer l.session.unlock()
 	if l.ended != nil {
 		return time.Time{}
+	}
+	if l.line.deadline.IsZero() {
+		// Its cell has yet to confirm a renewal.
+		return time.Unix(0, 0)
 	}
 	return l.line.deadline
 }

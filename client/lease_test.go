@@ -302,3 +302,17 @@ func TestTheReleaseOfARecalledLeaseKeepsItsRecordInThePool(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaseThatAwaitsItsFirstConfirmationHasADeadline(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.confirm()
+		s.a.push(at(2, 20, 1), &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_GRANTED, Grant: &kestrelv1.Grant{Key: key, Fence: 7}})
+		lease, err := s.session.Request(s.Context(), key)
+		s.is(err, nil)
+		s.is(lease.Err(), client.ErrDoubt)
+		s.holds(!lease.Deadline().IsZero() && lease.Deadline().Before(time.Now()), "the deadline is %v", lease.Deadline())
+		keep := s.a.next()
+		s.holds(keep.GetAcquire().GetKeepFence() == 7, "the node got %v", keep.Operation)
+		keep.succeed()
+	})
+}

@@ -196,7 +196,7 @@ func (l *lease) recordNews(kind history.Kind, at time.Time) {
 	op := history.Op{Kind: kind, Record: l.record, Controller: l.controller.id, Fence: uint64(l.Fence()), End: history.At(at)}
 	op.Start = op.End
 	l.mutex.Lock()
-	if deadline := l.Deadline(); !l.yielding && !deadline.IsZero() {
+	if deadline := l.Deadline(); !l.yielding && deadline.Unix() > 0 {
 		op.Start, op.Flags = min(op.End, history.At(deadline)), history.Believed
 	}
 	l.mutex.Unlock()
