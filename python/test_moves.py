@@ -4,7 +4,7 @@ import threading
 import time
 import unittest
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from queue import SimpleQueue
 from unittest import mock
 
@@ -26,11 +26,11 @@ def grant(key: str, fence: int, **more: object) -> Message:
 class ScriptedSession(kestrel.Session):
     """Grants each acquire that does not queue, and keeps releases waiting."""
 
-    def __init__(self) -> None:
+    def __init__(self, pool: str = "") -> None:
         self.calls: SimpleQueue[tuple[str, Message]] = SimpleQueue()
         self.bundle, self.fence, self.released = "", 0, threading.Event()
         self.failures: list[kestrel.Error] = []
-        super().__init__(kestrel.Client("http://127.0.0.1:1"), "scripted")
+        super().__init__(kestrel.Client("http://127.0.0.1:1"), "scripted", pool=pool)
 
     def _renew(self) -> None: ...
 
@@ -229,6 +229,33 @@ class MoveTest(unittest.TestCase):
         self.assertRaises(kestrel.Unknown, lease.release)
         self.assertTrue(self.session.acquire("h/a").held)
         self.assertEqual(self.session.calls.qsize(), 2)
+
+    def release_during_a_close(self, failure: kestrel.Error | None) -> BaseException | None:
+        session, asked, answered = ScriptedSession(pool="pool"), threading.Event(), threading.Event()
+        lease = session.acquire("h/a")
+        session.released.set()
+
+        def close(_: str) -> Message:
+            asked.set()
+            answered.wait()
+            if failure:
+                raise failure
+            return {}
+
+        with ThreadPoolExecutor() as threads:
+            with mock.patch.object(session, "_call", close):
+                threads.submit(session.close)
+                asked.wait()
+            releasing = threads.submit(lease.release)
+            early = wait([releasing], 0.1).done
+            answered.set()
+        self.assertTrue(session.calls.empty())
+        self.assertFalse(early)
+        return releasing.exception()
+
+    def test_a_release_during_a_close_leaves_the_record_to_it(self) -> None:
+        self.assertIsNone(self.release_during_a_close(None))
+        self.assertIsInstance(self.release_during_a_close(kestrel.Unknown("no answer")), kestrel.Unknown)
 
     def test_many_leases_take_few_threads(self) -> None:
         for i in range(200):

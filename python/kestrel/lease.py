@@ -127,7 +127,13 @@ class Lease:
             fences = {lease.key: lease.fence for lease in leases}
             for lease in leases:
                 session._drop(lease)
-            session._owe(fences)
+            # A release that overtook the close would take the record out of its pool.
+            goes_with_close = fences and session._closed.is_set() and session._description["pool"]
+            if not goes_with_close:
+                session._owe(fences)
+        if goes_with_close:
+            session._await_close()
+            return
         release = partial(session._release, fences, self.recalled or leases != [self])
         try:
             release()

@@ -49,6 +49,7 @@ class Session:
         self._closed = threading.Event()
         # Held while a node is asked to close the session, which it can confirm only once.
         self._closing, self._close_confirmed = threading.RLock(), False
+        self._close_tried = threading.Event()
         self._stream: HTTPConnection | None = None
         self._changed = threading.Condition()
         self._attachments: dict[str, Attachment] = {}
@@ -168,6 +169,12 @@ class Session:
             raise Unknown(
                 f"the leases are over, and their records pass on when they expire: {error}"
             ) from error
+        finally:
+            self._close_tried.set()
+
+    def _await_close(self) -> None:
+        if not (self._close_tried.wait(self._transport.timeout) and self._close_confirmed):
+            raise Unknown("the record passes on with its session's close, which is not confirmed")
 
     def __enter__(self) -> "Session":
         return self
