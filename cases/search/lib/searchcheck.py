@@ -45,6 +45,7 @@ def lines(path):
 def check(reporters, searchers, asked, log=print):
     """reporters maps each file to the sites that its client may report to. Returns the breaches and other counts, and the answers' times and gaps."""
     reports, spans, places = collections.defaultdict(dict), collections.defaultdict(list), {}
+    called = {}
     for path, sites in reporters.items():
         for line in lines(path):
             if line["kind"] == "report":
@@ -55,6 +56,7 @@ def check(reporters, searchers, asked, log=print):
                         spans[name][-1][1] = line["at"]
                 last = line
             elif line["made"] == last["at"]:
+                called[line["made"]] = line["called"]
                 for host in last["hosts"] or []:
                     if not spans[host["ID"]] or spans[host["ID"]][-1][1] < math.inf:
                         spans[host["ID"]].append([line["at"], math.inf])
@@ -84,11 +86,11 @@ def check(reporters, searchers, asked, log=print):
                 breach("invented", answer, (name, site, values))
             if not holds(values) or not within(site) or name in found:
                 breach("no match, or twice", answer, (name, site, values))
-            # A report is dated by its call, a moment after the load has read the clock.
+            # A report is dated by its call, which comes after the load has written it down.
             if true_age > 5:
                 breach("old", answer, (name, true_age, age))
-            elif true_age > min(age, query.get("MaxAge", 5e9) / 1e9) + .1:
-                stats["older than said"] += 1
+            elif at - called.get(attrs["made"], attrs["made"]) > min(age, query.get("MaxAge", 5e9) / 1e9) + .1:
+                breach("older than said or asked for", answer, (name, true_age, age))
             found.add(name)
             ranks += [rank(values)] if "OrderBy" in query else []
         full = 0 < query["Limit"] <= answer["count"]
@@ -107,9 +109,7 @@ def check(reporters, searchers, asked, log=print):
             stats["hosts due"] += 1
             if name in found or query["Count"]:
                 continue
-            if full and "MaxAge" in query:
-                stats["lacking, as in max-age-skips-best"] += 1
-            elif not gaps:
+            if not gaps:
                 breach("lacking", answer, (name, places[name], [round(t - at, 2) for t in made[max(bisect.bisect(made, at) - 4, 0):bisect.bisect(made, at)]]))
             elif not gaps & {*places[name], *(site.split("-")[0] for site in places[name])}:
                 breach("lacking, and other places are named", answer, (name, places[name]))

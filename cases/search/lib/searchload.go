@@ -116,8 +116,8 @@ func report(c *client.Client, name string, count int) {
 		}
 		write(line{"kind": "report", "at": made, "hosts": live, "leaving": leaving})
 		ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
-		if c.Report(ctx, live...) == nil {
-			write(line{"kind": "taken", "at": now(), "made": made, "name": name})
+		if called := now(); c.Report(ctx, live...) == nil {
+			write(line{"kind": "taken", "at": now(), "made": made, "called": called, "name": name})
 		}
 		if len(leaving) > 0 {
 			_ = c.Retire(ctx, leaving...)

@@ -12,7 +12,6 @@ POSSIBLE = ("ok", "unknown", "other")
 KNOWN = {
     "create refused by a closing session applied", "EXISTS from a lease that the session still counts",
     "request told that the caller holds it", "bundle came in parts", "lease resumed after an unknown handoff",
-    "host of a retired site missing",
 }
 
 
