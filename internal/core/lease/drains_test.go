@@ -150,3 +150,20 @@ func TestNothingFailsBackToASessionWhoseOwnSiteIsOffDuty(t *testing.T) {
 		require.Len(t, c.PlanRecalls(10, anyone, anyone), recalls)
 	}
 }
+
+func TestNothingFailsBackToADrainedControllerThatOpensElsewhere(t *testing.T) {
+	for _, drain := range []*wire.Drain{{Site: "site"}, {Controller: "b@site"}} {
+		c := newCell(t)
+		c.take(1, "h/a")
+		c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+		away := standBy(27, 0)
+		described := away.GetAttach().Controller
+		described.Site, described.OwnSite = "neighbour", described.Site
+		c.ok(away)
+		for undo, recalls := range []int{0, 1} {
+			drain.Undo = undo == 1
+			c.ok(&wire.Operation{Kind: &wire.Operation_Drain{Drain: drain}})
+			require.Len(t, c.PlanRecalls(10, anyone, anyone), recalls, drain)
+		}
+	}
+}

@@ -37,10 +37,12 @@ func (s *State) PlanRecalls(limit int, ready, steady func(SessionID) bool) []*wi
 	return p.recalls
 }
 
-// takesBack reports whether records may fail back to a session. A site's drain does not reach those of its
+// takesBack reports whether records may fail back to a session. A drain that names a site does not reach those of its
 // controllers that had to open elsewhere, but must not be undone by them.
 func (s *State) takesBack(c *session) bool {
-	return c.Controller.Failback && !c.Draining && (c.Controller.OwnSite == "" || !slices.Contains(s.saved.OffDuty, c.Controller.OwnSite))
+	own := c.Controller.OwnSite
+	return c.Controller.Failback && !c.Draining &&
+		(own == "" || !slices.Contains(s.saved.OffDuty, own) && !s.keptDrained(&wire.Controller{Name: c.Controller.Name, Site: own}))
 }
 
 // newLot returns a held record's lot, or nil if the plan has met it before.
