@@ -69,10 +69,9 @@ func fullName(controller *wire.Controller) string {
 // named reports whether the session is meant by "name" or "name@site".
 func (c *session) named(name string) bool { return name == c.name || name == c.Controller.Name }
 
-// sameController reports whether two sessions are of one controller.
-func (c *session) sameController(other *session) bool {
-	return c.name == other.name || c.origin == other.origin
-}
+// sameController reports whether two sessions are of one controller. One that had to open at a neighbour may have the
+// full name of the neighbour's own.
+func (c *session) sameController(other *session) bool { return c.origin == other.origin }
 
 // waitingIn lists the session's acquires that are queued in a home.
 func (c *session) waitingIn(home string) []uint64 {

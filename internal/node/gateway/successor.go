@@ -33,7 +33,7 @@ func (g *Server) findSuccessor(leaving *wire.Leaver, name string) *session {
 				named = append(named, s)
 			}
 		case own.Pool == "" || its.Pool != own.Pool || !its.SharesSite(own):
-		case its.Name == own.Name && s.who.name == leaving.Identity && (heir || its.Failback):
+		case its.Origin() == own.Origin() && s.who.name == leaving.Identity && (heir || its.Failback):
 			named = append(named, s)
 		case heir && s.meets(own):
 			heirs = append(heirs, s)
@@ -68,7 +68,7 @@ func (s *session) named(name string) bool {
 // replaces reports whether a successor takes the place of a session that leaves, and so must be attached to its
 // cells. A mere heir stands by where it has room.
 func (s *session) replaces(leaving *wire.Leaver, name string) bool {
-	return name != "" || s.controller.Name == leaving.Controller.Name
+	return name != "" || s.controller.Origin() == leaving.Controller.Origin()
 }
 
 // prepareSuccessor returns the ID of a leaving session's successor, or zero. A session that has been carried

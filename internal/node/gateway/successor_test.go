@@ -101,3 +101,32 @@ func TestASessionThatOpensAtANeighbourTakesItsPredecessorsPlace(t *testing.T) {
 	require.NoError(t, plain.Close(c.ctx))
 	require.Equal(t, "east/b", upgraded.awaitPush().Key())
 }
+
+func TestTheNeighboursNamesakeDoesNotTakeThePlaceOfASessionThatOpenedThere(t *testing.T) {
+	keys := []string{"east/a", "east/b", "east/c"}
+	for name, test := range map[string]struct {
+		site  string
+		next  client.Controller
+		least int
+	}{
+		"an upgrade": {"r0-s1", client.Controller{Name: "meter", Pool: "pool", Capacity: 1}, len(keys)},
+		// The namesake is then the site's only heir, and the pool gets what it has no room for.
+		"no successor": {"r1-s0", client.Controller{Name: "spare", Pool: "pool", Capacity: 10}, len(keys) - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			namesake := c.open(c.nodes["r0-s0"].addr, client.Controller{Name: "meter", Pool: "pool", Capacity: 1})
+			require.NoError(t, namesake.WaitStandby(c.ctx))
+			away := c.openAway(client.Controller{Name: "meter", Pool: "pool"})
+			for _, key := range keys {
+				_, err := away.TryAcquire(c.ctx, key)
+				require.NoError(t, err)
+			}
+			next := c.open(c.nodes[test.site].addr, test.next)
+			require.NoError(t, next.WaitStandby(c.ctx))
+			require.NoError(t, away.Close(c.ctx))
+			require.Eventually(t, func() bool { return len(next.Leases())+len(namesake.Leases()) == len(keys) }, patience, 10*time.Millisecond)
+			require.GreaterOrEqual(t, len(next.Leases()), test.least)
+		})
+	}
+}
