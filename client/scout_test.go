@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -194,6 +195,43 @@ func TestASessionWhoseWritesDoNotReachItsNodeSaysSo(t *testing.T) {
 			time.Sleep(time.Second)
 			s.a.locked(func() { s.holds(!s.a.stalled, "the session is still stalled") })
 		})
+	}
+}
+
+func TestAWriteThatIsGivenUpAtOnceStillShowsAStall(t *testing.T) {
+	for _, c := range []struct {
+		addrs, holed   []string
+		stalled, moved bool
+	}{
+		{addrs: []string{"a:1"}},
+		{addrs: []string{"a:1"}, holed: []string{"a:1"}, stalled: true},
+		{addrs: []string{"a:1", "b:1"}, holed: []string{"a:1"}, moved: true},
+		{addrs: []string{"a:1", "b:1"}, holed: []string{"a:1", "b:1"}, stalled: true, moved: true},
+	} {
+		for _, deadline := range []time.Duration{time.Millisecond, 800 * time.Millisecond} {
+			playThrough(t, client.Controller{}, c.addrs, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+				conn, err := dial(ctx, addr)
+				if slices.Contains(c.holed, addr) {
+					conn = &cloggedConn{Conn: conn}
+				}
+				return conn, err
+			}, func(s *scene) {
+				lease := s.inherit()
+				time.Sleep(time.Minute + limits.RenewalPeriod/4)
+				ctx, cancel := context.WithTimeout(s.Context(), deadline)
+				defer cancel()
+				_, err := lease.Put(ctx, make([]byte, 4<<10))
+				s.is(err, client.ErrUnknown)
+				time.Sleep(5 * time.Second)
+				s.holds(s.moved() == c.moved, "%+v, %v: moved is %v", c, deadline, !c.moved)
+				node := map[bool]*scriptedNode{false: s.a, true: s.b}[c.moved]
+				// A failover may take the longest TTL.
+				for range 8 {
+					node.locked(func() { s.holds(node.stalled == c.stalled, "%+v, %v: stalled is %v", c, deadline, node.stalled) })
+					time.Sleep(time.Second)
+				}
+			})
+		}
 	}
 }
 

@@ -31,7 +31,9 @@ type stall struct {
 	answers uint64
 	// quietSince is when an answer last came or none was awaited, and busyAt when one last was.
 	quietSince, busyAt time.Time
-	probing            bool
+	// probedUpTo is the time of the last request that needs no probe: one has followed it and been answered, or it took another link.
+	probedUpTo time.Time
+	probing    bool
 	// missed says that the last probe was not answered, while the node was late with renewals too.
 	missed bool
 	// stalled lasts until requests are known to arrive, on whichever node. The session tries one other for it.
@@ -49,13 +51,18 @@ func (s *Session) watchStall(l *link) (leave bool) {
 	}
 	if inFlight {
 		st.busyAt = now
+	} else if launched := s.pipeline.LaunchedAt(); launched.After(st.busyAt) {
+		st.busyAt = launched
 	}
 	if answers != st.answers || !s.owesProof() && (!awaited || now.Sub(st.busyAt) > stallLasts) {
 		*st = stall{answers: answers, quietSince: now, busyAt: st.busyAt, probing: st.probing}
 	}
-	if !st.probing && (s.owesProof() || inFlight && now.Sub(st.quietSince) >= stallProbeAfter) {
+	// A request that its caller has given up still lies ahead of a probe. On the next link none does, so only an echo can end the stall.
+	large := s.owesProof() || st.stalled && !inFlight
+	unprobed := inFlight || st.busyAt.After(st.probedUpTo)
+	if !st.probing && (large || unprobed && now.Sub(st.quietSince) >= stallProbeAfter) {
 		st.probing = true
-		go s.probeStall(l, s.owesProof())
+		go s.probeStall(l, large)
 	}
 	// Blips and loss may make every probe's time a bad one, so a node that is heard has that excuse only until a failover is due.
 	if st.missed && l.unanswered <= 1 && !st.hasTime(keptFor(s.controller.TTL)+blipsDelay) {
@@ -88,6 +95,7 @@ func (s *Session) owesProof() bool {
 // resumeStall gives a new link's requests their time to be answered.
 func (s *Session) resumeStall() {
 	st := &s.stall
+	st.probedUpTo = time.Now()
 	if st.quietSince, st.missed = time.Now(), false; s.awaitsSentEvents() {
 		st.brokenLinks++
 		st.stalled = st.stalled || st.brokenLinks >= mostBrokenLinks
@@ -128,6 +136,7 @@ func (s *Session) probeStall(l *link, large bool) {
 	case l.life.Err() != nil || st.quietSince.After(began) || !answered && !timedOut:
 	case !timedOut:
 		st.stalled, st.missed, st.brokenLinks, st.quietSince = false, false, 0, time.Now()
+		st.probedUpTo = began
 	case flows && st.hasTime(max(s.controller.TTL, unprovenFor)):
 		// The probe is behind a large message on a narrow link, and there is time for another before a failover is due.
 		st.missed = false

@@ -92,6 +92,8 @@ type Pipeline[T any] struct {
 	// answers counts the node's verdicts, and awaited says that an attempt has left since the last or still waited then.
 	answers uint64
 	awaited bool
+	// launchedAt is when the last attempt left.
+	launchedAt time.Time
 	// credited is the last link on which credit came. Its node lets a write go on past a failed one.
 	credited Link
 
@@ -114,6 +116,9 @@ func (p *Pipeline[T]) Waiting() bool { return len(p.ready) > 0 }
 func (p *Pipeline[T]) Progress() (answers uint64, awaited, inFlight bool) {
 	return p.answers, p.awaited, len(p.sent) > 0
 }
+
+// LaunchedAt is when the last attempt left.
+func (p *Pipeline[T]) LaunchedAt() time.Time { return p.launchedAt }
 
 // Submit adds an operation, behind the others of its home and of its leases.
 func (p *Pipeline[T]) Submit(o *Operation[T], now time.Time) {
@@ -196,7 +201,7 @@ func (p *Pipeline[T]) launch(o *Operation[T], link Link, now time.Time, newMessa
 	if p.sent == nil {
 		p.sent = map[uint64]*Operation[T]{}
 	}
-	p.sent[o.tag], p.awaited = o, true
+	p.sent[o.tag], p.awaited, p.launchedAt = o, true, now
 	return Attempt{Tag: o.tag, Timeout: min(max(left-answerTime, left/2), limits.RequestTimeout), Retry: o.uncertain, Last: o.last}
 }
 
