@@ -186,18 +186,30 @@ func checkRetired(atlas directory.Atlas, file *topology.Topology, revive []strin
 	}
 	var refusals []error
 	for _, region := range file.Regions {
-		entry := atlas.Region(region.Name)
-		if entry == nil && wasRegion(atlas, region.Name) {
+		if atlas.Region(region.Name) == nil && wasRegion(atlas, region.Name) {
 			refusals = append(refusals, retired("region", region.Name))
 		}
-		m := atlas.Map(group.ID(entry.GetGroup()))
-		for _, name := range m.GetRetiredSites() {
-			if directory.Site(m, name) == nil && file.RegionOf(name) == region.Name {
-				refusals = append(refusals, retired("site", name))
+		for _, site := range region.Sites {
+			if retiredFrom(atlas, region.Name, site.Name) {
+				refusals = append(refusals, retired("site", site.Name))
 			}
 		}
 	}
 	return cmp.Or(refusals...)
+}
+
+// retiredFrom goes by the last map to name the site. A region gets a new one each time that it is revived.
+func retiredFrom(atlas directory.Atlas, region, site string) bool {
+	for _, entry := range slices.Backward(atlas.Root().Regions) {
+		switch m := atlas.Map(group.ID(entry.Group)); {
+		case entry.Name != region || m == nil:
+		case directory.Site(m, site) != nil:
+			return false
+		case slices.Contains(m.RetiredSites, site):
+			return true
+		}
+	}
+	return false
 }
 
 // addRegion founds the region's quorum on sites that run already, since a group needs all its founders.

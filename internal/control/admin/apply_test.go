@@ -143,3 +143,17 @@ func TestARevivalThatWouldDoNothingIsRefused(t *testing.T) {
 	_, err := planApply(atlas, allAnswer(), allAnswer, "r0", "r1-s0")
 	require.NoError(t, err, "a revival may be repeated")
 }
+
+func TestARevivedRegionBringsBackNoSiteThatWasRetiredByItself(t *testing.T) {
+	atlas := foundedAtlas()
+	id := group.ID(atlas.Region("r2").Group)
+	root, region := proto.CloneOf(atlas.Root()), proto.CloneOf(atlas.Map(id))
+	root.Version++
+	directory.Region(root, id).State = wire.RegionEntry_RETIRED
+	region.Version++
+	region.Sites, region.RetiredSites = region.Sites[:2], []string{region.Sites[2].Name}
+	atlas, _ = atlas.With(root, region)
+	require.ErrorContains(t, checkRetired(atlas, allAnswer(), []string{"r2"}), "site r2-s2 has been retired")
+	require.NoError(t, checkRetired(atlas, allAnswer(), []string{"r2", "r2-s2"}))
+	require.NoError(t, checkRetired(atlas, fleetOf(0, 3, 3, 2), []string{"r2"}))
+}
