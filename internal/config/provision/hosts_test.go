@@ -34,3 +34,17 @@ func TestNamesThatAreEditedInAnotherDirectoryCarryOver(t *testing.T) {
 		require.Error(t, cert.VerifyHostname("old.example.com"), name)
 	}
 }
+
+func TestAnAddressIsDroppedHoweverItIsSpelled(t *testing.T) {
+	node := auth.Identity{Role: auth.RoleNode, Name: "r0-s0"}
+	for added, dropped := range map[string]string{"2001:DB8::1": "2001:db8::1", "2001:db8::2": "2001:db8:0:0::2"} {
+		dir := Dir(t.TempDir())
+		require.NoError(t, dir.Init(topologytest.Reference(1, 1), Options{DataRoot: "/data"}))
+		cert, err := dir.Issue(dir.Site(node.Name), node, []string{added}, time.Hour)
+		require.NoError(t, err)
+		require.NoError(t, cert.VerifyHostname(added))
+		cert, err = dir.Issue(dir.Site(node.Name), node, nil, time.Hour, dropped)
+		require.NoError(t, err)
+		require.Error(t, cert.VerifyHostname(added))
+	}
+}

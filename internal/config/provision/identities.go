@@ -60,7 +60,8 @@ func (d Dir) Issue(out string, id auth.Identity, hosts []string, lifetime time.D
 	if err != nil {
 		return nil, err
 	}
-	named := append(clientHosts(site), hosts...)
+	hosts, dropped = pki.Spelled(hosts), pki.Spelled(dropped)
+	named := append(pki.Spelled(clientHosts(site)), hosts...)
 	for _, host := range dropped {
 		if !slices.Contains(kept, host) && !slices.Contains(present, host) || slices.Contains(named, host) {
 			return nil, fmt.Errorf("%w: %q is no further name of the present one, which is for %q", pki.ErrCannotIssue, host, kept)

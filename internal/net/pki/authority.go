@@ -180,6 +180,17 @@ func HostsOf(cert *x509.Certificate) []string {
 	return slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(everyNodesHosts, host) })
 }
 
+// Spelled returns the hosts as [HostsOf] would, since an address has many spellings.
+func Spelled(hosts []string) []string {
+	hosts = slices.Clone(hosts)
+	for i, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			hosts[i] = ip.String()
+		}
+	}
+	return hosts
+}
+
 func leafTemplate(id auth.Identity, hosts []string, lifetime time.Duration) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name},
@@ -193,7 +204,7 @@ func leafTemplate(id auth.Identity, hosts []string, lifetime time.Duration) *x50
 		return template
 	}
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	hosts = slices.Concat(everyNodesHosts, hosts)
+	hosts = slices.Concat(everyNodesHosts, Spelled(hosts))
 	slices.Sort(hosts)
 	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
