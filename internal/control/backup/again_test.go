@@ -65,6 +65,24 @@ func TestAnAbandonedRestoreLeavesClosedHomes(t *testing.T) {
 	require.Greater(t, o.nextFence("extra/key"), client.Fence(intake.Floor))
 }
 
+func TestABackupNamesAHomeThatARestoreHasYetToPlace(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1)
+	_, err := o.Grow([]int{1, 1})
+	require.NoError(t, err)
+	o.Expect(0, "add region r1", "admin", "apply", o.Files.Topology())
+	summary := &kestrelv1.BackupSummary{Fence: 9, Homes: []*kestrelv1.BackupHome{{Name: "extra", Region: "r1", Revision: 1}}}
+	file, err := backupfile.Open(save(t, summary, &kestrelv1.BackupPage{Home: "extra"}))
+	require.NoError(t, err)
+	defer file.Close()
+	o.await("a restore that waits for a cell", func() bool {
+		intake, _ := kestrelv1.NewBackupClient(o.Dial().Conn()).BeginRestore(t.Context(),
+			&kestrelv1.BeginRestoreRequest{Source: file.Source, Summary: file.Summary, Generation: 1})
+		return strings.Contains(intake.GetWaiting(), "has no cell yet")
+	})
+	o.Expect(0, "home extra is not saved", "backup", filepath.Join(t.TempDir(), "meanwhile"))
+}
+
 // replace is the first two steps of a restore, for a cluster with TLS.
 func (o *operator) replace() {
 	for _, site := range o.Sites {

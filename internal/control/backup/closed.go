@@ -30,6 +30,20 @@ var errUnrestored = refusef("the cluster awaits its restore, before which it wou
 // awaited reports whether a home is closed, with no restore under way.
 func awaited(state *wire.HomeState) bool { return state.GetRestoring() && state.Source <= givenUp }
 
+// justAdded is the state of a home that a restore has added, and that no cell has heard of.
+func justAdded(name string) *wire.HomeState {
+	return &wire.HomeState{Name: name, Phase: wire.HomeState_INSTALLING, Epoch: placedEpoch, Restoring: true, Source: lostRecords}
+}
+
+// addUnplaced counts as closed the homes that a restore has added to the root, and has yet to give a cell.
+func (s *survey) addUnplaced() {
+	for _, home := range s.atlas.Root().Homes {
+		if _, placed := s.holders[home.Name]; !placed && home.Epoch == placedEpoch {
+			s.holders[home.Name] = holder{epoch: placedEpoch, state: justAdded(home.Name)}
+		}
+	}
+}
+
 // placeHomes gives a cell to each of these homes that a restore has added, and says what it waits for if it cannot.
 func (k *Keeper) placeHomes(ctx context.Context, wanted map[string]bool) (waiting string, err error) {
 	atlas := k.Maps.Atlas()

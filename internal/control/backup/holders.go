@@ -74,7 +74,7 @@ func (s *survey) findHolders() {
 		h := holder{cell: group.ID(entry.Group), epoch: entry.Epoch}
 		// The maps are older than the accounts, so this is no move: a restore placed the home, and got no further.
 		if h.epoch == placedEpoch && s.answers(h.cell) && s.accounts[h.cell].home(name) == nil {
-			h.state = &wire.HomeState{Name: name, Phase: wire.HomeState_INSTALLING, Epoch: h.epoch, Restoring: true, Source: lostRecords}
+			h.state = justAdded(name)
 		}
 		s.holders.add(name, h)
 	}

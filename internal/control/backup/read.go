@@ -69,6 +69,7 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 		} else if err != nil {
 			return err
 		}
+		s.addUnplaced()
 		saved := len(r.saved)
 		lacking := func(name string, _ holder) bool { return !r.saved[name] }
 		stuck := time.Since(progressAt) > stuckAfter
