@@ -26,11 +26,11 @@ def grant(key: str, fence: int, **more: object) -> Message:
 class ScriptedSession(kestrel.Session):
     """Grants each acquire that does not queue, and keeps releases waiting."""
 
-    def __init__(self, pool: str = "") -> None:
+    def __init__(self) -> None:
         self.calls: SimpleQueue[tuple[str, Message]] = SimpleQueue()
         self.bundle, self.fence, self.released = "", 0, threading.Event()
         self.failures: list[kestrel.Error] = []
-        super().__init__(kestrel.Client("http://127.0.0.1:1"), "scripted", pool=pool)
+        super().__init__(kestrel.Client("http://127.0.0.1:1"), "scripted")
 
     def _renew(self) -> None: ...
 
@@ -231,7 +231,7 @@ class MoveTest(unittest.TestCase):
         self.assertEqual(self.session.calls.qsize(), 2)
 
     def release_during_a_close(self, failure: kestrel.Error | None) -> BaseException | None:
-        session, asked, answered = ScriptedSession(pool="pool"), threading.Event(), threading.Event()
+        session, asked, answered = ScriptedSession(), threading.Event(), threading.Event()
         lease = session.acquire("h/a")
         session.released.set()
 

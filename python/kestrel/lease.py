@@ -128,7 +128,7 @@ class Lease:
             for lease in leases:
                 session._drop(lease)
             # A release that overtook the close would take the record out of its pool.
-            goes_with_close = fences and session._closed.is_set() and session._description["pool"]
+            goes_with_close = fences and session._closed.is_set()
             if not goes_with_close:
                 session._owe(fences)
         if goes_with_close:
