@@ -164,6 +164,7 @@ func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease
 			held, err = w.finishClaim(c)
 		}
 		if err == nil {
+			held.asked.Store(true)
 			return held, nil
 		}
 		if !w.triesAgain(err) {
@@ -442,7 +443,7 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 	for _, mate := range c.mates {
 		if mate.pushed {
 			// The cancel may find nothing to undo, and would then leave this one held.
-			s.discard(mate.key, mate.fence)
+			s.discard(mate.key, mate.fence, false)
 		}
 		mate.drop()
 	}

@@ -174,7 +174,7 @@ func (s *Session) homeMoved(a *attachment, home string, waiting []uint64) {
 	}
 	delete(s.moving, home)
 	for l := range line.leases {
-		s.discard(l.key, l.fence)
+		s.discard(l.key, l.fence, l.declined())
 	}
 	kept := make(map[uint64]bool, len(waiting))
 	for _, id := range waiting {
@@ -207,18 +207,18 @@ func (s *Session) refuse(grants ...*kestrelv1.Grant) {
 			s.shun(key, fence)
 			unseen = append(unseen, fenced{key, fence})
 		default:
-			s.discard(key, fence)
+			s.discard(key, fence, s.controller.Declines)
 		}
 	}
 	if len(unseen) > 0 {
-		go s.releaseLot(unseen, true)
+		go s.releaseLot(unseen, returnTerms{unseen: true, declined: s.controller.Declines})
 	}
 }
 
 // discard releases a grant that the controller does not hold, in case the cell thinks that it does.
-func (s *Session) discard(key string, fence Fence) {
+func (s *Session) discard(key string, fence Fence, declined bool) {
 	if s.shun(key, fence); !s.closing {
-		go s.releaseLot([]fenced{{key, fence}}, false)
+		go s.releaseLot([]fenced{{key, fence}}, returnTerms{declined: declined})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/shared/pipeline"
@@ -19,6 +20,8 @@ type Lease struct {
 	// companions came with this lease in answer to its acquire.
 	companions []*Lease
 	kept       sync.Once
+	// asked says that an acquire has returned the lease, even if it was pushed.
+	asked atomic.Bool
 
 	// The rest is guarded by the session's lock.
 

@@ -316,3 +316,34 @@ func TestALeaseThatAwaitsItsFirstConfirmationHasADeadline(t *testing.T) {
 		keep.succeed()
 	})
 }
+
+func TestARecalledRecordIsDeclinedOnlyIfItsControllerHasNoUseForIt(t *testing.T) {
+	for _, c := range []struct{ declines, seen, asked, declined bool }{
+		{declines: true, declined: true},
+		{declines: true, seen: true, declined: true},
+		{declines: true, seen: true, asked: true},
+		{},
+		{seen: true},
+	} {
+		play(t, client.Controller{Pool: "pool", Declines: c.declines}, []string{"a:1"}, func(s *scene) {
+			push := func(position uint64, recalled bool) {
+				s.a.push(at(1, 10, position),
+					&kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Bundle: "label", BundleFollows: true, Recalled: recalled}},
+					&kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key + "2", Fence: 8, Bundle: "label", Recalled: recalled}})
+			}
+			if c.seen {
+				push(2, false)
+			}
+			if c.asked {
+				_, err := s.session.Acquire(s.Context(), key)
+				s.is(err, nil)
+			}
+			push(4, true)
+			for range 2 {
+				release := s.a.next()
+				s.holds(release.GetRelease().GetToPool() && release.GetRelease().GetDeclined() == c.declined, "%+v: the node got %v", c, release.Operation)
+				release.succeed()
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -146,8 +147,14 @@ func (l *Lease) leaveToPool() {
 	if l.session.closing {
 		l.end(ErrReleased)
 	} else {
-		l.leave(&kestrelv1.ReleaseRequest{ToPool: true})
+		l.leave(&kestrelv1.ReleaseRequest{ToPool: true, Declined: l.declined()})
 	}
+}
+
+// declined reports whether the controller has no use for the lease, nor for any of its bundle.
+func (l *Lease) declined() bool {
+	asked := func(mate *Lease) bool { return !mate.pushed || mate.asked.Load() }
+	return l.session.controller.Declines && !asked(l) && !slices.ContainsFunc(l.session.bundles[l.bundleName()], asked)
 }
 
 // departure is one release or handoff, of a lease and perhaps its mates.
@@ -252,14 +259,19 @@ type fenced struct {
 	fence Fence
 }
 
+// returnTerms are a release's fields of the same names.
+type returnTerms struct{ unseen, declined bool }
+
 // releaseLot gives leases of one bundle to their pool in one step, and returns once the cell has taken that.
-func (s *Session) releaseLot(lot []fenced, unseen bool) {
+func (s *Session) releaseLot(lot []fenced, terms returnTerms) {
 	var fences []uint64
 	for _, mate := range lot[1:] {
 		fences = append(fences, uint64(mate.fence))
 	}
 	through := func(one fenced) bool {
-		request := &kestrelv1.ReleaseRequest{Key: one.key, Fence: uint64(one.fence), BundleFences: fences, ToPool: true, Unseen: unseen}
+		request := &kestrelv1.ReleaseRequest{
+			Key: one.key, Fence: uint64(one.fence), BundleFences: fences, ToPool: true, Unseen: terms.unseen, Declined: terms.declined,
+		}
 		return s.insist(one.key, s.releaseOperation(request)) != nil
 	}
 	if through(lot[0]) {
@@ -289,7 +301,7 @@ func (s *Session) giveToPool(leases []*Lease) {
 			for i, l := range lot {
 				names[i] = fenced{l.key, l.fence}
 			}
-			s.releaseLot(names, false)
+			s.releaseLot(names, returnTerms{})
 			s.mu.Lock()
 			defer s.unlock()
 			for _, l := range lot {
@@ -305,7 +317,7 @@ func (s *Session) releaseOperation(request *kestrelv1.ReleaseRequest) encoder {
 	return func(id uint64, retry bool) *kestrelv1.Operation {
 		return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Release{Release: &kestrelv1.ReleaseRequest{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences,
-			Unseen: request.Unseen, NoReturn: noReturn, RequestId: id, Retry: retry,
+			Unseen: request.Unseen, Declined: request.Declined, NoReturn: noReturn, RequestId: id, Retry: retry,
 		}}}
 	}
 }

@@ -83,7 +83,7 @@ func holdCommand() *cobra.Command {
 	terms := holdFlags(command)
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
 		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
-		controller.Notify = h.notify
+		controller.Notify, controller.Declines = h.notify, true
 		spoolOutput(command)
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
 		defer restore()
