@@ -55,6 +55,7 @@ func (n *Node) startMaps() (err error) {
 	news := cache.Watch()
 	n.Maps = mapcache.NewClient(mapcache.NewGossip(n.Site.Name, n.Network, cache, n.Topology), n.Caller)
 	n.origin = newOrigin(n.Topology(), n.founding)
+	n.beginInquiry()
 	n.followMaps()
 	n.Go("maps", func(ctx context.Context) error {
 		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
@@ -65,6 +66,8 @@ func (n *Node) startMaps() (err error) {
 			case <-ctx.Done():
 				return nil
 			case <-news:
+				n.followMaps()
+			case <-n.inquired:
 				n.followMaps()
 			case <-turn:
 				if atlas := n.Maps.Unconfirmed(); atlas != nil {
@@ -120,7 +123,7 @@ func (n *Node) takeTopology(atlas directory.Atlas) {
 	old := n.Topology()
 	if site, _ := atlas.Site(n.Site.Name); site != nil && atlas.Complete() {
 		fleet := atlas.Topology(old)
-		if n.origin.outgrown(atlas) {
+		if n.origin.outgrown(atlas) || n.inquiring.Load() && n.origin.exceeds(fleet) {
 			fleet = n.origin.file
 		}
 		if fleet.Settings != old.Settings || !reflect.DeepEqual(fleet.Regions, old.Regions) {
@@ -151,6 +154,7 @@ func (n *Node) startDirectory() error {
 		n.founding = nil
 		return n.Steward.Genesis(ctx, n.Config.DataDir, founding, n.origin.later, func() bool { return n.membership.Cluster().Incarnation != 0 })
 	})
+	n.Go("inquiry", n.inquire)
 	n.Go("incarnation", n.drawIncarnation)
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })
 	n.Go("steward", func(ctx context.Context) error { n.Steward.Run(ctx); return nil })

@@ -40,3 +40,13 @@ func (o origin) outgrown(atlas directory.Atlas) bool {
 	return len(o.later) > 0 && (unchanged(uint64(group.Root)) ||
 		slices.ContainsFunc(atlas.Regions(), func(region *wire.RegionEntry) bool { return unchanged(region.Group) }))
 }
+
+// exceeds reports whether the file has a site that a fleet lacks, or still awaits.
+func (o origin) exceeds(fleet *topology.Topology) bool {
+	for site := range o.file.Sites() {
+		if mapped, found := fleet.Site(site.Name); !found || mapped.Awaited {
+			return true
+		}
+	}
+	return false
+}

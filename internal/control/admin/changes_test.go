@@ -182,6 +182,36 @@ func TestTheOnlyFounderOfAGrownClusterIsNotAloneOnANewDisk(t *testing.T) {
 	awaitOutput("knows of no other site", "search", "cpu > 0", "--timeout", "2s")
 }
 
+func TestTheOnlyFounderOfAGrownClusterIsNotAloneOnAnOldDisk(t *testing.T) {
+	o := start(t, "r0-s0", 1)
+	first, image := o.At, filepath.Join(t.TempDir(), "image")
+	first.Stop()
+	require.NoError(t, os.CopyFS(image, os.DirFS(first.DataDir)))
+
+	// A reboot between the edit of the file and its application must not wait for the new sites.
+	added, err := o.Grow([]int{3})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(first.Reboot(), first.Start()))
+	launchtest.WaitReady(t, o.Cluster, first)
+	o.Expect(0, "add site r0-s2", "admin", "apply", o.Files.Topology())
+	require.NoError(t, o.Start())
+	launchtest.WaitReady(t, o.Cluster, added...)
+	o.await("three voters everywhere", func(status *kestrelv1.StatusResponse) bool {
+		return healthy(status) && !slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return len(g.Voters) < 3 })
+	})
+	_, session := o.session("writer")
+	_, err = session.Create(t.Context(), "r0-s0/key", []byte("saved"))
+	require.NoError(t, err)
+	require.NoError(t, session.Close(t.Context()))
+
+	require.NoError(t, errors.Join(first.Wipe(), os.Remove(first.LogFile), os.Mkdir(first.DataDir, 0o700), os.CopyFS(first.DataDir, os.DirFS(image)), first.Start()))
+	launchtest.WaitReady(t, o.Cluster, first)
+	o.Expect(0, "saved", "get", "r0-s0/key")
+	log, err := os.ReadFile(first.LogFile)
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "won a recovery election")
+}
+
 func TestADrainEndsWithoutAnotherRegionsQuorum(t *testing.T) {
 	o := start(t, "r0-s0", 3, 2, 2)
 	o.Expect(0, "holds no replicas", "admin", "drain", "r0-s0")

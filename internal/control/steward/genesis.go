@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/datadir"
@@ -41,10 +42,7 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 	}
 	var all errgroup.Group
 	charters := directory.Charters(founding)
-	var added []string
-	for i := range min(len(later), maxWitnesses) {
-		added = append(added, later[i*len(later)/min(len(later), maxWitnesses)])
-	}
+	added := panels(s.Topology(), s.Site, later)
 	for i, charter := range charters {
 		if !slices.Contains(charter.Voters, s.Site) {
 			continue
@@ -76,6 +74,28 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 	return ctx.Err()
 }
 
+// panels picks the later sites that a founder asks: a few of all, and a few of those in other regions,
+// since its own region may have lost its disks with it.
+func panels(fleet *topology.Topology, founder string, later []string) (picked [][]string) {
+	far := slices.DeleteFunc(slices.Clone(later), func(site string) bool { return fleet.RegionOf(site) == fleet.RegionOf(founder) })
+	for _, sites := range [][]string{later, far} {
+		var panel []string
+		for i := range min(len(sites), maxWitnesses) {
+			panel = append(panel, sites[i*len(sites)/min(len(sites), maxWitnesses)])
+		}
+		picked = append(picked, panel)
+	}
+	return picked
+}
+
+// halfMet reports whether at least half of each panel has answered.
+func halfMet(panels [][]string, unmet []string) bool {
+	return !slices.ContainsFunc(panels, func(panel []string) bool {
+		met := slices.DeleteFunc(slices.Clone(panel), func(site string) bool { return slices.Contains(unmet, site) })
+		return 2*len(met) < len(panel)
+	})
+}
+
 // witnesses picks sites that found the next groups, so that no site of a large fleet is asked by all.
 func witnesses(charters []directory.Charter, own directory.Charter) (sites []string) {
 	for _, charter := range charters {
@@ -97,8 +117,8 @@ func parentOf(founding []*wire.Map, id group.ID) group.ID {
 // empty: with the founding state it would count in a recovery election as a disk that remembers.
 //
 // All founders may have lost their disks. So if the witnesses show that the cluster is running, the parent decides.
-// If the fleet has grown, it counts as not running only once half of the added witnesses have answered.
-func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesses, added []string, parent group.ID, running func() bool) (bool, error) {
+// If the fleet has grown, it counts as not running only once half of each panel of added sites has answered.
+func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesses []string, panels [][]string, parent group.ID, running func() bool) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -115,6 +135,7 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesse
 			}
 		}
 	}
+	added := slices.Compact(slices.Sorted(slices.Values(slices.Concat(panels...))))
 	for _, site := range slices.Concat(charter.Voters, witnesses, added) {
 		go poll(site, func() wire.Echo_Past { return s.Prober.AskPast(ctx, site, charter.ID) })
 	}
@@ -125,7 +146,7 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesse
 	reminder := time.NewTicker(founderReminder)
 	defer reminder.Stop()
 	for allowed := false; ; {
-		first := 2*len(unmetAdded) <= len(added) && !running()
+		first := halfMet(panels, unmetAdded) && !running()
 		if len(silent) == 0 && 2*len(unwilling) < len(charter.Voters) && len(unmet) <= (len(witnesses)+1)/2 && (allowed || first) {
 			return true, nil
 		}

@@ -294,6 +294,11 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgApp:
+		if r.forgot(message) {
+			r.Logger.Warn("the disk lacks entries that it has acknowledged; starting again as an empty replica")
+			r.dismissed = true
+			return
+		}
 		// A leader that has lost its majority may still send, and must not end every attempt to
 		// replace it. One that has a majority says so in its heartbeat, which ends the attempt.
 		if r.role == raft.StatePreCandidate && r.now < r.election.endsAt && message.GetTerm() == r.identity.Term {
@@ -323,6 +328,16 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		sender.waitsUntil = r.now + time.Second
 	}
 	r.step(message)
+}
+
+// forgot reports whether a current leader's heartbeat commits past the end of the log. It commits no more than
+// this identity has acknowledged, so the disk has gone back. Raft would panic.
+func (r *Replica) forgot(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgHeartbeat || message.GetCommit() <= max(r.LastIndex(), r.appended) {
+		return false
+	}
+	own := r.node.BasicStatus()
+	return message.GetTerm() >= own.GetTerm() && message.GetCommit() > own.GetCommit()
 }
 
 // quietLogger drops Raft's running commentary; the replica logs the state changes that matter.

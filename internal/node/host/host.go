@@ -41,6 +41,8 @@ type Config struct {
 	Directory func(group.ID) replica.Machine
 	// Retired reports whether a group has ended for ever.
 	Retired func(group.ID) bool
+	// Inquiring, if set, reports whether the node has yet to learn if its disk is from before its cluster grew.
+	Inquiring func() bool
 	// ClusterID is stamped on the replicas' files. Confirmed, if set, hears that files from before
 	// stamps have proved to be this cluster's.
 	ClusterID string

@@ -50,6 +50,7 @@ type core interface {
 	Pedigree(thorough bool) *wire.Pedigree
 	Alien(peer *wire.Heartbeat) bool
 	Voters() ([]string, uint64)
+	Outgrown(index uint64) bool
 	Close()
 }
 
@@ -75,6 +76,7 @@ type runner struct {
 	core          core
 	tenant        *tenant
 	stop, discard bool
+	outgrown      bool
 	probation     probation
 	tombstone     *wire.Tombstone
 	membersIndex  uint64
@@ -169,6 +171,12 @@ func (r *runner) run() {
 
 // close leaves the replica's files, sets them aside or deletes them.
 func (r *runner) close(disk *store.Store) error {
+	if r.outgrown {
+		if err := disk.Close(); err != nil {
+			return err
+		}
+		return r.setAsideOutgrown()
+	}
 	unconfirmed := r.probation.stamp.Unconfirmed
 	if r.discard && !unconfirmed {
 		if err := r.host.room.disk.WhenRoom(func() error { return r.host.writeTombstone(r.id, r.tombstone) }); err != nil {
@@ -224,7 +232,7 @@ func (r *runner) open() (*store.Store, error) {
 	_, _ = crand.Read(seed[:]) // It never fails.
 	config := replica.Config{
 		Group: r.id, Site: h.Site, Network: &r.probation, Disk: disk, Geography: h,
-		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone, Barred: r.probation.barred,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone, Barred: r.barred,
 		WallTime: func() int64 { return time.Now().UnixMilli() },
 		Room:     r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)),
@@ -305,6 +313,12 @@ func (r *runner) loop() {
 		}
 		for _, m := range taken.messages {
 			r.screen(m.from, m.envelope, now)
+			if heartbeat := m.envelope.Heartbeat; heartbeat.GetLeading() && !heartbeat.Unconfirmed {
+				r.leaveIfOutgrown(heartbeat.MembersIndex)
+			}
+			if r.outgrown {
+				return
+			}
 			r.core.Receive(m.from, m.envelope)
 		}
 		clear(taken.calls)
@@ -351,6 +365,7 @@ func (r *runner) publish() {
 		}
 	}
 	r.review(status)
+	r.leaveIfOutgrown(r.changedAt())
 	if c, isCell := r.core.(*cell.Cell); isCell {
 		for _, took := range c.TakeFailoverTimes() {
 			r.host.metrics.failoverTimes.Observe(took.Seconds())
