@@ -272,6 +272,8 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	}
 	queued := clock.Now()
 	found, err := await(ctx, s, s.queries, func(now clock.Time, done func(outcome)) {
+		// The node may have learned of other sites since the last event.
+		s.adopt(now)
 		if now.Sub(queued) > gossip.Deadline || !s.node.Search(identity(ctx), q, now, func(result gossip.Result) {
 			if result.Misspelling != nil {
 				done(outcome{err: invalid(result.Misspelling)})

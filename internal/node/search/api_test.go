@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -191,4 +192,37 @@ func TestAnOldLibraryIsToldOfLostHostsInWordsThatItKnows(t *testing.T) {
 	require.Equal(t, kestrelv1.Coverage_TOO_OLD, reword(true, false))
 	require.Equal(t, kestrelv1.Coverage_PARTIAL, reword(true, true))
 	require.Equal(t, kestrelv1.Coverage_PARTIAL, reword(false, false))
+}
+
+// lastPage keeps the end of an answer.
+type lastPage struct {
+	kestrelv1.HostSearch_SearchServer
+	ctx  context.Context
+	page *kestrelv1.SearchPage
+}
+
+func (l *lastPage) Context() context.Context { return l.ctx }
+
+func (l *lastPage) Send(page *kestrelv1.SearchPage) error {
+	l.page = page
+	return nil
+}
+
+func TestASearchGoesByTheTopologyThatEndedTheNodesSolitude(t *testing.T) {
+	hub := transporttest.NewHub()
+	t.Cleanup(hub.Close)
+	var fleet, next atomic.Pointer[topology.Topology]
+	fleet.Store(topologytest.Reference(1, 1))
+	next.Store(fleet.Load())
+	s := New("r0-s0", fleet.Load, hub.Join("r0-s0"), nil, prometheus.NewRegistry())
+	s.FirstRun()
+	s.Stranded = func() bool { fleet.Store(next.Load()); return false }
+	go func() { _ = s.Run(t.Context()) }()
+	whole := func() bool {
+		answer := &lastPage{ctx: auth.With(t.Context(), auth.Anyone)}
+		return s.Search(&kestrelv1.SearchRequest{}, answer) == nil && !answer.page.Summary.Incomplete
+	}
+	require.Eventually(t, whole, 30*time.Second, 50*time.Millisecond)
+	next.Store(topologytest.Reference(1, 2))
+	require.False(t, whole())
 }

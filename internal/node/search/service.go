@@ -148,9 +148,7 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		s.standstill.look()
 		now := clock.Now()
-		if fleet := s.fleet(); fleet != s.seen {
-			s.adopt(fleet, now)
-		}
+		s.adopt(now)
 		if now >= s.node.Due() {
 			// A reply that has already arrived must not be taken for a silence.
 			for range len(s.upkeep) {
@@ -173,7 +171,11 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // adopt follows a change of topology. A node that has been removed keeps its last.
-func (s *Service) adopt(fleet *topology.Topology, now clock.Time) {
+func (s *Service) adopt(now clock.Time) {
+	fleet := s.fleet()
+	if fleet == s.seen {
+		return
+	}
 	s.seen = fleet
 	if _, ok := fleet.Site(s.node.Layout().Self); ok {
 		s.node.SetTopology(fleet, now)
