@@ -212,9 +212,13 @@ func handoffDrainRevoke(u user) {
 	holder.exits(3).event("lost")
 	one.event("granted")
 
-	// The hint is left out if a cell is slow to list its records.
-	for deadline := time.Now().Add(launchtest.Patience); !strings.Contains(u.kestrel(4, "drain", "--controller", "won").exits(0).stderr.String(), "holds no record"); {
-		require.True(u, time.Now().Before(deadline), "a drain of a mistyped name gives no hint")
+	// The hint is left out only if the cells take 2 s to list their records.
+	for deadline := time.Now().Add(launchtest.Patience); ; {
+		began := time.Now()
+		if strings.Contains(u.kestrel(4, "drain", "--controller", "won").exits(0).stderr.String(), "holds no record") {
+			break
+		}
+		require.True(u, time.Since(began) >= 2*time.Second && began.Before(deadline), "a drain of a mistyped name gives no hint")
 	}
 	require.Empty(u, u.kestrel(4, "drain", "--controller", "one").exits(0).stderr.String())
 	one.event("recalled")
