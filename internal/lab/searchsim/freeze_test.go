@@ -345,3 +345,33 @@ func TestWitnessesThatRestartedDuringAFreezeCannotVouchForTheTimeThatTheyTookFro
 		}
 	}
 }
+
+func TestARestartedNodeDoesNotTrustAFrozenMajorityThatItTookItsTimeFrom(t *testing.T) {
+	const freeze = 14 * time.Second
+	for _, c := range []struct{ regions, sites, frozen int }{{3, 3, 6}, {1, 5, 4}} {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(c.regions, c.sites)})
+		frozen, r := s.Sites[:c.frozen], s.newRack("host", 5, s.Sites[0])
+		s.Run(time.Minute)
+		r.at = nil
+		split(1, frozen)
+		for _, site := range frozen {
+			s.Freeze(site, freeze, true)
+		}
+		s.Run(freeze - 3*time.Second)
+		for _, site := range s.Sites[c.frozen:] {
+			s.Restart(site)
+		}
+		s.Run(3 * time.Second)
+		split(0, frozen)
+		answers := 0
+		for range 60 {
+			s.Ask(s.Sites[c.frozen], &kestrelv1.SearchRequest{Regions: []string{"r0"}}, func(answer Answer) {
+				answers++
+				require.Empty(t, answer.Rows, "%+v", c)
+			})
+			s.Run(100 * time.Millisecond)
+		}
+		s.Run(10 * time.Second)
+		require.Equal(t, 60, answers)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
 )
 
 // gapsAfterRetiring retires sites of the first region that nobody hears, and returns what an answer lacks once the flag of that has ended.
@@ -75,7 +76,7 @@ func TestADeadSitesHostsAreStillForgottenIfMembersRestartBeforeItIsRetired(t *te
 	}
 }
 
-// This is a known issue: the others' time has passed the frozen one by a second, so neither side takes it for another count.
+// This is a known issue: the others' time has passed the frozen one by a second, so they do not take it for another count.
 func TestWitnessesWhoseUptimeMatchesAFrozenClockStillVouchForIt(t *testing.T) {
 	const before, freeze = time.Minute, 2 * time.Minute
 	for uptime, fooled := range map[time.Duration]bool{before - 10*time.Second: false, before + time.Second: true, before + 10*time.Second: false} {
@@ -93,8 +94,15 @@ func TestWitnessesWhoseUptimeMatchesAFrozenClockStillVouchForIt(t *testing.T) {
 		}
 		s.Run(uptime)
 		split(0, frozen)
-		answer, _ := s.askRegion(t, frozen[1])
-		require.Equal(t, fooled, len(answer.Rows) > 0, uptime)
-		require.Equal(t, fooled, len(answer.Missing) == 0, uptime)
+		var thawed []Answer
+		request := &kestrelv1.SearchRequest{Regions: []string{"r0"}}
+		s.Ask(frozen[1], request, func(answer Answer) { thawed = append(thawed, answer) })
+		s.Run(gossip.Deadline / 2)
+		var restarted []Answer
+		s.Ask(s.Sites[4], request, func(answer Answer) { restarted = append(restarted, answer) })
+		s.Run(10 * time.Second)
+		require.Empty(t, thawed[0].Rows, uptime)
+		require.Equal(t, fooled, len(restarted[0].Rows) > 0, uptime)
+		require.Equal(t, fooled, len(restarted[0].Missing) == 0, uptime)
 	}
 }

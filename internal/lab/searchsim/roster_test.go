@@ -84,3 +84,55 @@ func TestTheHostsOfARetiredSiteAreAwaitedUntilTheyAreHeard(t *testing.T) {
 		require.Empty(t, missing(s.await(t, other.Name, &kestrelv1.SearchRequest{})))
 	}
 }
+
+func TestHostsAreAwaitedThoughEveryKeeperOfTheirRollIsRetiredToo(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 6)})
+		shard := groups.NewLayout(s.Fleet, "r0-s0").Own
+		lost := slices.Concat(shard.Groups[0].Usual(), shard.Porters.Usual())
+		s.newRack("host", 5, s.Site(lost[0]))
+		s.Run(20 * time.Second)
+		for _, name := range lost {
+			s.Site(name).Side = 1
+		}
+		for i := range lost {
+			if together && i < len(lost)-1 {
+				continue
+			}
+			for _, site := range s.Sites {
+				if site.Side == 0 {
+					s.forget(site.Name, func(site *topology.Site) bool { return slices.Contains(lost[:i+1], site.Name) })
+				}
+			}
+			s.Run(time.Second)
+		}
+		for range 300 {
+			s.Run(100 * time.Millisecond)
+			require.NotEmpty(t, s.await(t, "r1-s0", &kestrelv1.SearchRequest{}).Missing)
+		}
+		for _, site := range s.Sites {
+			s.step(site, site.kestrel().ForgetSilent)
+		}
+		s.Run(5 * time.Second)
+		require.Empty(t, missing(s.await(t, "r1-s0", &kestrelv1.SearchRequest{})))
+	}
+}
+
+func TestANodeThatWasCutOffLeavesARetiredSiteToItsKeepers(t *testing.T) {
+	for late := range 6 {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 6)})
+		dead := s.Sites[(late+1)%6]
+		s.Run(20 * time.Second)
+		s.Kill(dead)
+		s.Sites[late].Side = 1
+		s.Run(30 * time.Second)
+		s.Sites[late].Side = 0
+		for _, site := range s.Sites {
+			if site != dead {
+				s.forget(site.Name, func(site *topology.Site) bool { return site.Name == dead.Name })
+			}
+		}
+		s.Run(15 * time.Second)
+		require.Empty(t, missing(s.await(t, "r1-s0", &kestrelv1.SearchRequest{})), late)
+	}
+}

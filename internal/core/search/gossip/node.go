@@ -110,7 +110,7 @@ func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
 	layout := groups.NewLayout(fleet, n.layout.Self)
 	for site := range n.layout.Fleet.Sites() {
 		if !layout.HasSite(site.Name) {
-			n.outlive(site.Name)
+			n.outlive(site)
 		}
 	}
 	n.relayout(layout)

@@ -16,6 +16,7 @@ func (n *Node) tickSite() {
 	s := &n.site
 	if n.now >= s.nextBatch {
 		n.dropHosts()
+		n.seekKeepers()
 		s.last = n.makeBatch()
 		s.heard, s.nextBatch = 0, n.now.Add(longestInterval)
 		if wholeAt := max(s.recallUntil, s.partialUntil); wholeAt > n.now {

@@ -108,7 +108,7 @@ func (s *site) doubtArrivals(upTo stamp) {
 	}
 }
 
-// AwaitNameless says, after [Node.Remember], that some of what was saved is damaged. No copy is then known to be as new.
+// AwaitNameless says that names have been lost: after [Node.Remember], that some of what was saved is damaged. No copy is then known to be as new.
 func (n *Node) AwaitNameless() {
 	n.site.absent[Nameless] = &host{hash: Nameless, arrival: n.site.change(), heard: clock.Never}
 }

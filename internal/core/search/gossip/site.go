@@ -70,6 +70,8 @@ type site struct {
 	seek    seek
 	// farewells are for other sites.
 	farewells farewells
+	// orphaned has the rolls of sites that have left, until a keeper answers or they are due.
+	orphaned []orphanedRoll
 	// history is the roll's, and saved the roll as it goes to disk. changed has the hosts of the last call.
 	history history
 	saved   *searchwire.Roll

@@ -15,7 +15,7 @@ import (
 // Any region may be the only one that did not freeze, so it asks them all.
 //
 // A node that has restarted takes its time from others, which may have frozen. So one that has joined their count is unsure of
-// it until every report from before has expired, and queries wait for that unless enough others are sure.
+// it until every report from before has expired. Its own queries wait for that, and other nodes' unless enough others are sure.
 //
 // The waits are on the machine's clock, since the reply of a region that froze for less long
 // makes the fleet's time leap, and must not end the wait for the others.
@@ -108,11 +108,12 @@ func (w *witness) verdict(first waiter) (at clock.Time, vouched bool) {
 			dark = max(dark, p.dark())
 		}
 	}
-	if at = min(first.since.Add(limit), dark); replies < w.quorum {
-		return at, false
+	sureAt, vouched := w.sureAt, replies >= w.quorum
+	if vouched {
+		slices.Sort(sure)
+		sureAt = max(sureAt, sure[w.quorum])
 	}
-	slices.Sort(sure)
-	return max(at, min(sure[w.quorum], first.since.Add(handover.Window))), true
+	return max(min(first.since.Add(limit), dark), min(sureAt, first.since.Add(handover.Window))), vouched
 }
 
 func (w *witness) release(now clock.Time) {
