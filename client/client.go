@@ -44,6 +44,8 @@ type Client struct {
 	reached bool
 	// reader, if set, has served reads that the current node did not.
 	reader atomic.Pointer[node]
+	// sessions has the running sessions as its keys.
+	sessions sync.Map
 
 	nodeClock nodeClock
 }

@@ -128,6 +128,8 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 // run keeps the session linked to a node for as long as it lives.
 func (s *Session) run(l *link) {
 	defer s.shutDown()
+	s.client.sessions.Store(s, nil)
+	defer s.client.sessions.Delete(s)
 	for l != nil {
 		l = s.move(l, s.serve(l))
 	}

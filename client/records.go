@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -155,11 +156,15 @@ func (c *Client) Put(ctx context.Context, key string, value []byte, fence Fence,
 		return 0, failf(ErrInvalid, "%v", err)
 	}
 	request := &kestrelv1.PutRequest{Key: key, Fence: uint64(fence), Value: value, ExpectedVersion: mutation(Mutation{}, options).IfVersion}
+	answered := c.noteWrite(key, fence)
 	err = c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		response, err := api.Put(ctx, request)
 		version = response.GetVersion()
 		return err
 	})
+	if err == nil || errors.Is(err, ErrVersionMismatch) {
+		answered()
+	}
 	return version, err
 }
 

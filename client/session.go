@@ -67,6 +67,7 @@ type Session struct {
 	// unsavedCells are those that were called blocked, and have dealt with none of the session's writes since.
 	unsavedCells []uint64
 	stall        stall
+	outside      outsideWrites
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.

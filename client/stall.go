@@ -34,7 +34,7 @@ type stall struct {
 	// probedUpTo is the time of the last request that needs no probe: one has followed it and been answered, or it took another link.
 	probedUpTo time.Time
 	probing    bool
-	// missed says that the last probe was not answered, while the node was late with renewals too.
+	// missed says that the last probe was not answered, but was an echo, or the node was late with renewals too.
 	missed bool
 	// stalled lasts until requests are known to arrive, on whichever node. The session tries one other for it.
 	stalled, moved bool
@@ -54,15 +54,20 @@ func (s *Session) watchStall(l *link) (leave bool) {
 	} else if launched := s.pipeline.LaunchedAt(); launched.After(st.busyAt) {
 		st.busyAt = launched
 	}
-	if answers != st.answers || !s.owesProof() && (!awaited || now.Sub(st.busyAt) > stallLasts) {
+	// An answer to an outside write says nothing of the session's own requests and events.
+	outside, written := now.Sub(s.outside.sentAt) <= stallLasts, s.outside.answered && !inFlight
+	if s.outside.answered = false; outside && s.outside.sentAt.After(st.busyAt) {
+		st.busyAt = s.outside.sentAt
+	}
+	if answers != st.answers || !s.owesProof() && (written || !awaited && !outside || now.Sub(st.busyAt) > stallLasts) {
 		*st = stall{answers: answers, quietSince: now, busyAt: st.busyAt, probing: st.probing}
 	}
 	// A request that its caller has given up still lies ahead of a probe. On the next link none does, so only an echo can end the stall.
 	large := s.owesProof() || st.stalled && !inFlight
-	unprobed := inFlight || st.busyAt.After(st.probedUpTo)
+	unprobed := inFlight || outside || st.busyAt.After(st.probedUpTo)
 	if !st.probing && (large || unprobed && now.Sub(st.quietSince) >= stallProbeAfter) {
 		st.probing = true
-		go s.probeStall(l, large)
+		go s.probeStall(l, large || outside && s.outside.apart)
 	}
 	// Blips and loss may make every probe's time a bad one, so a node that is heard has that excuse only until a failover is due.
 	if st.missed && l.unanswered <= 1 && !st.hasTime(keptFor(s.controller.TTL)+blipsDelay) {
@@ -124,6 +129,7 @@ func (s *Session) probeStall(l *link, large bool) {
 	var answered, timedOut bool
 	if large {
 		answered = !s.leavesUnechoed(l.life, l.node)
+		timedOut = !answered && time.Since(began) >= stallPatience
 	} else {
 		answered, timedOut = sendProbe(l.life, l.node.data, stallPatience)
 	}
@@ -136,14 +142,16 @@ func (s *Session) probeStall(l *link, large bool) {
 	case l.life.Err() != nil || st.quietSince.After(began) || !answered && !timedOut:
 	case !timedOut:
 		st.stalled, st.missed, st.brokenLinks, st.quietSince = false, false, 0, time.Now()
-		st.probedUpTo = began
+		if st.probedUpTo = began; !s.outside.sentAt.After(began) {
+			s.outside.sentAt = time.Time{}
+		}
 	case flows && st.hasTime(max(s.controller.TTL, unprovenFor)):
 		// The probe is behind a large message on a narrow link, and there is time for another before a failover is due.
 		st.missed = false
-	case l.unanswered <= 1 && l.stumbledAt.Before(began):
+	case !large && l.unanswered <= 1 && l.stumbledAt.Before(began):
 		st.stalled = true
 	default:
-		// A node that was late with the renewals too may be only slow.
+		// A node that was late with the renewals too may be only slow, and an echo may have lost its turn to the very write that it checks.
 		st.missed = true
 	}
 }

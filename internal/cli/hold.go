@@ -88,7 +88,9 @@ func holdCommand() *cobra.Command {
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
 		defer restore()
 		if len(args) > 1 {
-			if h.program, err = supervise.New(args[1:], c.environment()...); errors.As(err, new(*exec.Error)) {
+			h.writes = listenForWrites()
+			defer h.writes.close()
+			if h.program, err = supervise.New(args[1:], append(c.environment(), h.writes.setting())...); errors.As(err, new(*exec.Error)) {
 				return usagef("%w", err)
 			} else if err != nil {
 				return err
@@ -126,6 +128,7 @@ type holder struct {
 	*connection
 	record  string
 	program *supervise.Program
+	writes  writeNotices
 	events  chan client.Event
 	// closeTime bounds the release; after a TTL the lease is gone anyway.
 	closeTime time.Duration
@@ -176,6 +179,7 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 	var exited <-chan struct{}
 	if h.program != nil {
 		exited = h.program.Gone()
+		go h.writes.forward(h.record, lease.Fence(), lease.NoteWrite)
 	}
 	_ = h.printEvent(client.Granted, lease)
 	if h.program == nil {

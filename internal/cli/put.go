@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 
@@ -47,7 +48,11 @@ func putCommand() *cobra.Command {
 				return err
 			}
 		}
+		tellHolder(writeSent, args[0], *fence)
 		version, err := c.Put(ctx, args[0], value, *fence, conditions()...)
+		if err == nil || errors.Is(err, client.ErrVersionMismatch) {
+			tellHolder(writeAnswered, args[0], *fence)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,52 @@
+package client
+
+import "time"
+
+// outsideWrites are those under a session's fences that are not its own requests. The session's lock guards them.
+type outsideWrites struct {
+	count uint64
+	// sentAt is when the last began, or zero once it or a later probe has been answered.
+	sentAt time.Time
+	// apart says that the last took another connection than the session's, so that no probe waits behind it.
+	apart bool
+	// answered says that one has been answered since the last renewal.
+	answered bool
+}
+
+// NoteWrite tells the lease's session that another process of this machine is about to write under the lease's fence.
+// Call answered if that write gets an answer. Until then the session checks that large packets reach its node,
+// and counts as cut off if they do not, as it does for its own writes.
+func (l *Lease) NoteWrite() (answered func()) {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	return l.session.noteOutsideWrite(true)
+}
+
+// noteOutsideWrite needs the lock.
+func (s *Session) noteOutsideWrite(apart bool) (answered func()) {
+	o := &s.outside
+	o.count++
+	o.sentAt, o.apart = time.Now(), apart
+	number := o.count
+	return func() {
+		s.mu.Lock()
+		defer s.unlock()
+		if o.answered = true; o.count == number {
+			o.sentAt = time.Time{}
+		}
+	}
+}
+
+// noteWrite tells the client's session that holds a record under a fence, if one does, of a write.
+func (c *Client) noteWrite(key string, fence Fence) (answered func()) {
+	for session := range c.sessions.Range {
+		s := session.(*Session)
+		s.mu.Lock()
+		if l := s.leases[key]; l != nil && l.fence == fence {
+			defer s.unlock()
+			return s.noteOutsideWrite(false)
+		}
+		s.unlock()
+	}
+	return func() {}
+}

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has abstract sockets")
+	}
+	notices, heard := listenForWrites(), make(chan string, 8)
+	defer notices.close()
+	go notices.forward("home/key", 7, func() func() {
+		heard <- writeSent
+		return func() { heard <- writeAnswered }
+	})
+	_, setting, _ := strings.Cut(notices.setting(), "=")
+	t.Setenv(holderVariable, setting+"guess")
+	tellHolder(writeSent, "home/key", 7)
+	t.Setenv(holderVariable, setting)
+	tellHolder(writeSent, "home/other", 7)
+	tellHolder(writeSent, "home/key", 6)
+	tellHolder(writeSent, "home/key", 7)
+	tellHolder(writeAnswered, "home/key", 7)
+	require.Equal(t, []string{writeSent, writeAnswered}, []string{<-heard, <-heard})
+
+	// A holder that is paused or gone holds no write up.
+	paused := listenForWrites()
+	_, setting, _ = strings.Cut(paused.setting(), "=")
+	t.Setenv(holderVariable, setting)
+	for range 20 {
+		tellHolder(writeSent, "home/key", 7)
+	}
+	paused.close()
+	tellHolder(writeSent, "home/key", 7)
+}
