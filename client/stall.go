@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
 )
@@ -23,6 +25,18 @@ const (
 	stallLasts = limits.RequestTimeout
 	// An echo is more than an ordinary packet holds.
 	echoBytes = 2 << 10
+	// The longest echo is more than a jumbo frame holds, and the most that a node sends back.
+	longestEchoBytes = 16 << 10
+)
+
+type probeKind int
+
+const (
+	// These go behind the session's requests.
+	smallProbe probeKind = iota
+	echoProbe
+	// This has a connection of its own, since it would hold up small writes on a path that drops it.
+	longEchoProbe
 )
 
 // stall finds out whether a session's requests or events fail to cross to or from its node although its renewals do, as on a path
@@ -63,11 +77,17 @@ func (s *Session) watchStall(l *link) (leave bool) {
 		*st = stall{answers: answers, quietSince: now, busyAt: st.busyAt, probing: st.probing}
 	}
 	// A request that its caller has given up still lies ahead of a probe. On the next link none does, so only an echo can end the stall.
-	large := s.owesProof() || st.stalled && !inFlight
+	proves := s.owesProof() || st.stalled && !inFlight
 	unprobed := inFlight || outside || st.busyAt.After(st.probedUpTo)
-	if !st.probing && (large || unprobed && now.Sub(st.quietSince) >= stallProbeAfter) {
+	if !st.probing && (proves || unprobed && now.Sub(st.quietSince) >= stallProbeAfter) {
 		st.probing = true
-		go s.probeStall(l, large || outside && s.outside.apart)
+		kind := smallProbe
+		if s.owesProof() || outside && s.outside.apart {
+			kind = echoProbe
+		} else if proves {
+			kind = longEchoProbe
+		}
+		go s.probeStall(l, kind)
 	}
 	// Blips and loss may make every probe's time a bad one, so a node that is heard has that excuse only until a failover is due.
 	if st.missed && l.unanswered <= 1 && !st.hasTime(keptFor(s.controller.TTL)+blipsDelay) {
@@ -124,13 +144,30 @@ func (s *Session) leavesUnechoed(ctx context.Context, n *node) bool {
 	return transient(err)
 }
 
-func (s *Session) probeStall(l *link, large bool) {
+// leavesLongEcho reports whether the longest echo fails to come back over a new connection.
+func (s *Session) leavesLongEcho(ctx context.Context, n *node) bool {
+	conn, err := s.client.dial(n.addr, newSilenceWatch())
+	if err != nil {
+		return true
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, stallPatience)
+	defer cancel()
+	request := &kestrelv1.RenewRequest{Session: s.token, Echo: make([]byte, longestEchoBytes)}
+	_, err = kestrelv1.NewOwnershipClient(conn).Renew(ctx, request, grpc.WaitForReady(true))
+	return transient(err)
+}
+
+func (s *Session) probeStall(l *link, kind probeKind) {
 	began, before := time.Now(), l.node.watch.progress()
 	var answered, timedOut bool
-	if large {
+	switch kind {
+	case echoProbe:
 		answered = !s.leavesUnechoed(l.life, l.node)
 		timedOut = !answered && time.Since(began) >= stallPatience
-	} else {
+	case longEchoProbe:
+		answered = !s.leavesLongEcho(l.life, l.node)
+	case smallProbe:
 		answered, timedOut = sendProbe(l.life, l.node.data, stallPatience)
 	}
 	flows := float64(l.node.watch.progress().MovedSince(before)) >= limits.NarrowestLink*stallPatience.Seconds()
@@ -148,7 +185,7 @@ func (s *Session) probeStall(l *link, large bool) {
 	case flows && st.hasTime(max(s.controller.TTL, unprovenFor)):
 		// The probe is behind a large message on a narrow link, and there is time for another before a failover is due.
 		st.missed = false
-	case !large && l.unanswered <= 1 && l.stumbledAt.Before(began):
+	case kind == smallProbe && l.unanswered <= 1 && l.stumbledAt.Before(began):
 		st.stalled = true
 	default:
 		// A node that was late with the renewals too may be only slow, and an echo may have lost its turn to the very write that it checks.
