@@ -44,13 +44,15 @@ func (r *Replica) swapVoters(called uint64) {
 	}
 }
 
-// planTimely is the move or the bench that need not wait for an expiry, if any. A bench starts no TTL again,
-// and puts off an expiry only by its own two writes. That matters only on slow disks.
+// planTimely is the move or the bench that need not wait for an expiry, if any. A bench and the return from it keep
+// the quorum at three, so they put off an expiry only by their own two writes. That matters only on slow disks.
 func (r *Replica) planTimely() swap {
-	if moves := r.planMoves(); r.prudent(moves) && !r.yieldsToExpiry() {
+	moves, quick := r.planMoves(), r.diskDelay() == 0
+	fifth := len(moves.changes) == 1 && len(moves.voters) == 5 && len(r.membership.Voters) == 4
+	if r.prudent(moves) && (fifth && quick || !r.yieldsToExpiry()) {
 		return moves
 	}
-	if bench := r.planBench(); r.prudent(bench) && (r.diskDelay() == 0 || !r.yieldsToExpiry()) {
+	if bench := r.planBench(); r.prudent(bench) && (quick || !r.yieldsToExpiry()) {
 		return bench
 	}
 	return swap{}

@@ -84,6 +84,26 @@ func TestALongTTLPutsOffNoBench(t *testing.T) {
 	}
 }
 
+// With four voters, one region has two. So the fifth must not wait for the expiry of an owner that died meanwhile.
+func TestALongTTLPutsOffNoReturnFromTheBench(t *testing.T) {
+	for _, second := range []bool{true, false} {
+		scriptIn(t, threeRegions(), 1, func(s scene) {
+			owner, _ := s.owner("A2", limits.MaximumTTL)
+			waiter := s.waiter("C2")
+			owner.die()
+			heal, lost := s.network.split(s.region(0), s.sites), s.now
+			s.await(6*time.Second, "the bench", func() bool { return len(s.cell.voters()) == 4 })
+			heal()
+			s.await(3*time.Second, "five voters", func() bool { return len(s.cell.voters()) == 5 && len(s.cell.halves()) == 1 })
+			s.runFor(time.Second)
+			if second {
+				s.network.split(s.region(1), s.sites)
+			}
+			s.await(lost+limits.MaximumTTL+2*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
+		})
+	}
+}
+
 func TestOnSlowDisksABenchPutsOffNoFailover(t *testing.T) {
 	for sync := 1100 * time.Millisecond; sync < 2*time.Second; sync += 200 * time.Millisecond {
 		scriptIn(t, threeRegions(), 1, func(s scene) {

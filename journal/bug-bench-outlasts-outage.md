@@ -1,0 +1,9 @@
+# A benched voter waited for an expiry to get its vote back
+
+- **Found by** an independent model-run test (`cases/failover/bench-outlasts-outage`).
+- **Showed:** a region was cut off for 5.3 s, and an owner with a TTL of 10 s died there. All nodes then reached each other for 4 s, and another region was lost. The cell had no leader 30 s later.
+- **Cause:** [an earlier fix](bug-long-ttl-delays-bench.md) let the bench go ahead of an expiry, and left its undoing to wait up to 10 s. Meanwhile one region had two of four votes.
+- **Fix:** a fifth voter does not wait either, with the same exception for slow disks. The quorum stays at three, so the other four can still end a session by their own timers.
+- **Cost:** in the simulator that owner is replaced 10.5 s after the cut, from 10.3 s.
+- **Left:** the return takes a second or two, in which the loss of that other region is a [split during a change of voters](../README.md#known-issues).
+- **Test:** `TestALongTTLPutsOffNoReturnFromTheBench`.
