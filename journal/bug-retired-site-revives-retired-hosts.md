@@ -9,3 +9,6 @@ This is open. It gives needless flags, and no wrong answer.
 
 No fix was built. Sending the farewells to the members is not enough. A farewell may end a wait only if the host's last call at its site was an earlier one, and members' copies of a roll have no order of calls.
 Without that, a host that retired at the stand-in, came home and was then cut off would be hidden with no flag. A fix needs each host's order in the roll of every batch.
+
+A site that is up does the same (`search/retired-live-site-awaits-retired-hosts`, expected to fail). Its five agents moved to another region and stopped there 5 s later, and 20 of 20 answers were flagged.
+The members first ask other shards for the hosts after 15 s, and by then no site hears them.
