@@ -20,6 +20,7 @@ import (
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	service.Listed = n.listed
+	service.Leaving = n.leaving
 	service.Stranded = n.stranded
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()
@@ -74,4 +75,9 @@ func (n *Node) listed() bool {
 		return !atlas.Complete()
 	}
 	return site.State != wire.SiteEntry_RETIRING && region.State == wire.RegionEntry_ACTIVE
+}
+
+func (n *Node) leaving() bool {
+	site, _ := n.Maps.Atlas().Site(n.Site.Name)
+	return site.GetState() != wire.SiteEntry_ACTIVE
 }

@@ -375,3 +375,33 @@ func TestARestartedNodeDoesNotTrustAFrozenMajorityThatItTookItsTimeFrom(t *testi
 		require.Equal(t, 60, answers)
 	}
 }
+
+func TestASearchThatWaitsAsAFrozenMajorityThawsGivesNoOldReports(t *testing.T) {
+	const freeze = 14 * time.Second
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	frozen, r := s.Sites[:6], s.newRack("host", 5, s.Sites[0])
+	s.Run(time.Minute)
+	r.at = nil
+	split(1, frozen)
+	for _, site := range frozen {
+		s.Freeze(site, freeze, true)
+	}
+	s.Run(freeze - 4*time.Second)
+	for _, site := range s.Sites[6:] {
+		s.Restart(site)
+	}
+	s.newRack("near", 1, s.Sites[6])
+	answers := 0
+	for range 40 {
+		s.Ask(s.Sites[6], &kestrelv1.SearchRequest{Limit: 4}, func(answer Answer) {
+			answers++
+			for _, row := range answer.Rows {
+				require.Contains(t, row.ID, "near")
+			}
+		})
+		s.Run(100 * time.Millisecond)
+	}
+	split(0, frozen)
+	s.Run(15 * time.Second)
+	require.Equal(t, 40, answers)
+}

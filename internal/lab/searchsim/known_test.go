@@ -102,6 +102,7 @@ func TestWitnessesWhoseUptimeMatchesAFrozenClockStillVouchForIt(t *testing.T) {
 		s.Ask(s.Sites[4], request, func(answer Answer) { restarted = append(restarted, answer) })
 		s.Run(10 * time.Second)
 		require.Empty(t, thawed[0].Rows, uptime)
+		require.NotEmpty(t, thawed[0].Missing, uptime)
 		require.Equal(t, fooled, len(restarted[0].Rows) > 0, uptime)
 		require.Equal(t, fooled, len(restarted[0].Missing) == 0, uptime)
 	}

@@ -136,3 +136,64 @@ func TestANodeThatWasCutOffLeavesARetiredSiteToItsKeepers(t *testing.T) {
 		require.Empty(t, missing(s.await(t, "r1-s0", &kestrelv1.SearchRequest{})), late)
 	}
 }
+
+// retire takes sites out of the fleet of those that are not cut off, and then cuts them off.
+func (s *Sim) retire(names ...string) {
+	for _, name := range names {
+		s.Site(name).Side = 2
+	}
+	for _, site := range s.Sites {
+		if site.Side == 0 {
+			s.forget(site.Name, func(other *topology.Site) bool { return s.Site(other.Name).Side == 2 })
+		}
+	}
+}
+
+func TestKeepersThatAreRetiredWhileUpLeaveOnlyTheirHostsAwaited(t *testing.T) {
+	for _, pause := range []time.Duration{0, 500 * time.Millisecond, 1200 * time.Millisecond} {
+		for _, hosted := range []bool{false, true} {
+			s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 5)})
+			keepers := groups.NewLayout(s.Fleet, "r0-s0").Own.Groups[0].Usual()
+			r := s.newRack("host", 5, s.Site("r1-s1"))
+			if hosted {
+				r.at = s.Site(keepers[0])
+			}
+			s.Run(40 * time.Second)
+			for i, name := range keepers {
+				for _, leaving := range keepers[i:] {
+					s.step(s.Site(leaving), s.Site(leaving).kestrel().Leaving)
+				}
+				s.Run(50 * time.Millisecond)
+				s.retire(name)
+				s.Run(pause)
+			}
+			s.Run(20 * time.Second)
+			require.Equal(t, hosted, len(s.await(t, "r1-s0", &kestrelv1.SearchRequest{}).Missing) > 0, pause)
+			r.at = s.Site("r1-s1")
+			s.Run(time.Minute)
+			require.Empty(t, missing(s.await(t, "r1-s0", &kestrelv1.SearchRequest{})), pause)
+		}
+	}
+}
+
+func TestACutOffSitesHostsAreAwaitedThoughItsRollHasHadNewKeepers(t *testing.T) {
+	for cut := range 5 {
+		for retired := range 5 {
+			if cut == retired {
+				continue
+			}
+			s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 5)})
+			s.newRack("host", 5, s.Sites[5+cut])
+			s.Run(40 * time.Second)
+			s.Sites[5+cut].Side = 1
+			s.Run(5 * time.Second)
+			s.step(s.Sites[5+retired], s.Sites[5+retired].kestrel().Leaving)
+			s.Run(50 * time.Millisecond)
+			s.retire(s.Sites[5+retired].Name)
+			s.Run(45 * time.Second)
+			s.retire(s.Sites[5+cut].Name)
+			s.Run(20 * time.Second)
+			require.NotEmpty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing, "%d cut, %d retired", cut, retired)
+		}
+	}
+}

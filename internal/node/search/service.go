@@ -33,6 +33,8 @@ const (
 	maxQueueDelay = 150 * time.Millisecond
 	// upkeepShare is how many batches, answers and reports may pass a waiting query.
 	upkeepShare = 16
+	// leavingInterval keeps a busy node from asking at every step whether its site is leaving.
+	leavingInterval = 50 * time.Millisecond
 
 	// The node's memory for search is split in sixteenths: among queries and their answers, batches
 	// that it holds as a member and as a porter, and messages that wait in the queues.
@@ -47,6 +49,8 @@ type Service struct {
 
 	// Listed, if set before Run, reports whether the other nodes will go on searching this site.
 	Listed func() bool
+	// Leaving, if set before Run, reports whether the site is drained or retiring.
+	Leaving func() bool
 	// Stranded, if set before Run, reports whether the fleet may have sites that the node has no way to know of.
 	Stranded func() bool
 
@@ -79,9 +83,10 @@ type Service struct {
 	changes *changeFile
 
 	// Only Run's goroutine uses these.
-	node       *gossip.Node
-	seen       *topology.Topology
-	standstill standstill
+	node         *gossip.Node
+	seen         *topology.Topology
+	standstill   standstill
+	leavingAsked clock.Time
 }
 
 // Departures tells when answers have left the node, which gRPC does not.
@@ -158,6 +163,7 @@ func (s *Service) Run(ctx context.Context) error {
 			s.noteRefusals(now)
 			s.node.Tick(now)
 		}
+		s.noteLeaving(now)
 		if s.pressed.Swap(false) {
 			s.node.Watch(now)
 		}
@@ -184,6 +190,15 @@ func (s *Service) adopt(now clock.Time) {
 }
 
 func (s *Service) listed() bool { return s.Listed == nil || s.Listed() }
+
+func (s *Service) noteLeaving(now clock.Time) {
+	if s.Leaving == nil || now.Sub(s.leavingAsked) < leavingInterval {
+		return
+	}
+	if s.leavingAsked = now; s.Leaving() {
+		s.node.Leaving(now)
+	}
+}
 
 // noteRefusals comes before anything that may make a batch. An unlisted node turns agents away unheard.
 func (s *Service) noteRefusals(now clock.Time) {

@@ -110,6 +110,10 @@ type Message struct {
 	Farewells []*Farewell `protobuf:"bytes,22,rep,name=farewells,proto3" json:"farewells,omitempty"`
 	// A site that has restarted asks a member for its earlier rolls, and a reply has them.
 	Recall *Recall `protobuf:"bytes,23,opt,name=recall,proto3" json:"recall,omitempty"`
+	// The hosts to await if the sender's site, which is drained or retiring, leaves together with the keepers of its roll.
+	Bequest *Roll `protobuf:"bytes,26,opt,name=bequest,proto3" json:"bequest,omitempty"`
+	// The sender's copies of one silent site's roll, which it is about to drop. Each has only the site, age and roll.
+	HandedRolls []*Batch `protobuf:"bytes,27,rep,name=handed_rolls,json=handedRolls,proto3" json:"handed_rolls,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
@@ -257,6 +261,20 @@ func (x *Message) GetFarewells() []*Farewell {
 func (x *Message) GetRecall() *Recall {
 	if x != nil {
 		return x.Recall
+	}
+	return nil
+}
+
+func (x *Message) GetBequest() *Roll {
+	if x != nil {
+		return x.Bequest
+	}
+	return nil
+}
+
+func (x *Message) GetHandedRolls() []*Batch {
+	if x != nil {
+		return x.HandedRolls
 	}
 	return nil
 }
@@ -1476,7 +1494,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\x91\a\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\x85\b\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -1494,7 +1512,9 @@ const file_wire_search_proto_rawDesc = "" +
 	"\n" +
 	"no_witness\x18\x15 \x01(\bR\tnoWitness\x12;\n" +
 	"\tfarewells\x18\x16 \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\x123\n" +
-	"\x06recall\x18\x17 \x01(\v2\x1b.kestrel.wire.search.RecallR\x06recall\x12\x1c\n" +
+	"\x06recall\x18\x17 \x01(\v2\x1b.kestrel.wire.search.RecallR\x06recall\x123\n" +
+	"\abequest\x18\x1a \x01(\v2\x19.kestrel.wire.search.RollR\abequest\x12=\n" +
+	"\fhanded_rolls\x18\x1b \x03(\v2\x1a.kestrel.wire.search.BatchR\vhandedRolls\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
 	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
 	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +
@@ -1645,38 +1665,40 @@ var file_wire_search_proto_depIdxs = []int32{
 	3,  // 0: kestrel.wire.search.Message.your_roll:type_name -> kestrel.wire.search.Roll
 	6,  // 1: kestrel.wire.search.Message.farewells:type_name -> kestrel.wire.search.Farewell
 	4,  // 2: kestrel.wire.search.Message.recall:type_name -> kestrel.wire.search.Recall
-	10, // 3: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
-	11, // 4: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
-	13, // 5: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
-	14, // 6: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
-	15, // 7: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
-	16, // 8: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
-	3,  // 9: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
-	7,  // 10: kestrel.wire.search.Roll.seen:type_name -> kestrel.wire.search.Stamp
-	7,  // 11: kestrel.wire.search.Roll.arrivals:type_name -> kestrel.wire.search.Stamp
-	5,  // 12: kestrel.wire.search.Roll.orders:type_name -> kestrel.wire.search.Order
-	6,  // 13: kestrel.wire.search.Roll.farewells:type_name -> kestrel.wire.search.Farewell
-	7,  // 14: kestrel.wire.search.Recall.seen:type_name -> kestrel.wire.search.Stamp
-	3,  // 15: kestrel.wire.search.Recall.rolls:type_name -> kestrel.wire.search.Roll
-	5,  // 16: kestrel.wire.search.Farewell.order:type_name -> kestrel.wire.search.Order
-	9,  // 17: kestrel.wire.search.Changes.changes:type_name -> kestrel.wire.search.Change
-	7,  // 18: kestrel.wire.search.Change.stamp:type_name -> kestrel.wire.search.Stamp
-	5,  // 19: kestrel.wire.search.Change.order:type_name -> kestrel.wire.search.Order
-	2,  // 20: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
-	12, // 21: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
-	2,  // 22: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
-	12, // 23: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
-	2,  // 24: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
-	17, // 25: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
-	12, // 26: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
-	0,  // 27: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
-	18, // 28: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
-	19, // 29: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	3,  // 3: kestrel.wire.search.Message.bequest:type_name -> kestrel.wire.search.Roll
+	2,  // 4: kestrel.wire.search.Message.handed_rolls:type_name -> kestrel.wire.search.Batch
+	10, // 5: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
+	11, // 6: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
+	13, // 7: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
+	14, // 8: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
+	15, // 9: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
+	16, // 10: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
+	3,  // 11: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
+	7,  // 12: kestrel.wire.search.Roll.seen:type_name -> kestrel.wire.search.Stamp
+	7,  // 13: kestrel.wire.search.Roll.arrivals:type_name -> kestrel.wire.search.Stamp
+	5,  // 14: kestrel.wire.search.Roll.orders:type_name -> kestrel.wire.search.Order
+	6,  // 15: kestrel.wire.search.Roll.farewells:type_name -> kestrel.wire.search.Farewell
+	7,  // 16: kestrel.wire.search.Recall.seen:type_name -> kestrel.wire.search.Stamp
+	3,  // 17: kestrel.wire.search.Recall.rolls:type_name -> kestrel.wire.search.Roll
+	5,  // 18: kestrel.wire.search.Farewell.order:type_name -> kestrel.wire.search.Order
+	9,  // 19: kestrel.wire.search.Changes.changes:type_name -> kestrel.wire.search.Change
+	7,  // 20: kestrel.wire.search.Change.stamp:type_name -> kestrel.wire.search.Stamp
+	5,  // 21: kestrel.wire.search.Change.order:type_name -> kestrel.wire.search.Order
+	2,  // 22: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	12, // 23: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
+	2,  // 24: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
+	12, // 25: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
+	2,  // 26: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
+	17, // 27: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
+	12, // 28: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
+	0,  // 29: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
+	18, // 30: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
+	19, // 31: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wire_search_proto_init() }

@@ -76,7 +76,7 @@ type job struct {
 
 // Search starts an identity's query, and reports false if it has too many. The node calls done once, from this or
 // a later method, within [LongDeadline] of running time, or [handover.Window] more if no witness of the time replies.
-// done must not call the node.
+// That wait starts anew if the node joins others' count of time. done must not call the node.
 func (n *Node) Search(identity string, q *query.Query, now clock.Time, done func(Result)) bool {
 	n.begin(now)
 	defer n.end()

@@ -182,7 +182,13 @@ func (n *Node) membersDue() clock.Time {
 }
 
 func (n *Node) tickMembers() {
-	n.members = slices.DeleteFunc(n.members, func(m *member) bool { return n.now >= m.keepUntil })
+	n.members = slices.DeleteFunc(n.members, func(m *member) bool {
+		if n.now < m.keepUntil {
+			return false
+		}
+		n.handRollsOver(m)
+		return true
+	})
 	for _, m := range n.members {
 		if n.now < m.nextExchange {
 			continue

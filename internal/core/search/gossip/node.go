@@ -256,6 +256,10 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onRecalled(at, message.Recall.Rolls)
 	case message.Recall != nil:
 		n.onRecall(from, message.Recall.Seen)
+	case message.Bequest != nil:
+		p.bequest = bequest{message.Bequest, n.now}
+	case len(message.HandedRolls) > 0:
+		n.onHandedRolls(message.HandedRolls)
 	case len(message.Sought) > 0:
 		n.onSought(from, message.Sought)
 	case len(message.Farewells) > 0 && message.Reply:

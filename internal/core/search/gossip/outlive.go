@@ -13,12 +13,15 @@ import (
 // it, or reporting to a node that has not heard of its retirement. So the members that keep its roll await them as their
 // own. Every answer is flagged for movingTime, since it may go by an earlier batch of theirs.
 //
-// The keepers may be lost with the site. If none answers, the members that stand in for them await [Nameless].
+// The keepers may be lost with the site. If none answers, the members that stand in for them await the hosts of the site's
+// bequest, or without one [Nameless].
 
 // orphanedRoll is that of a site which has left, and of which the node has no copy.
 type orphanedRoll struct {
 	keepers []string
 	since   clock.Time
+	// hosts are awaited if no keeper answers.
+	hosts []uint64
 }
 
 // due leaves the node's earlier batches time to expire while answers are still flagged.
@@ -28,20 +31,17 @@ func (o orphanedRoll) due() clock.Time { return o.since.Add(handover.Window) }
 func (n *Node) outlive(gone topology.Site) {
 	n.shrunk = n.now
 	s, adopted := &n.site, false
-	known := map[uint64]bool{}
-	for _, h := range s.everyHost() {
-		known[h.hash] = s.lists(h)
-	}
 	for _, m := range n.members {
 		for _, kept := range m.rolls[gone.Name] {
 			adopted = true
-			for _, hash := range slices.Concat(kept.Heard, kept.Missing) {
-				if !known[hash] {
-					s.absent[hash] = &host{hash: hash, arrival: s.change(), heard: clock.Never, hearsay: true}
-				}
-			}
+			s.inherit(slices.Concat(kept.Heard, kept.Missing))
 		}
 		delete(m.rolls, gone.Name)
+	}
+	// The site may itself have inherited hosts since its last batch.
+	will := n.peer(gone.Name).bequest
+	if adopted && will.recent(n.now) {
+		s.inherit(will.roll.Missing)
 	}
 	// A node that has just started may only be learning of a retirement that is long past.
 	if adopted || gone.Awaited || s.recallUntil != clock.Never {
@@ -49,7 +49,20 @@ func (n *Node) outlive(gone topology.Site) {
 	}
 	group := n.layout.Own.Groups[0]
 	if _, near := n.layout.Own.Position(gone.Name); near && slices.Contains(group.Candidates, n.layout.Self) {
-		s.orphaned = append(s.orphaned, orphanedRoll{n.keepers(), n.now})
+		s.orphaned = append(s.orphaned, orphanedRoll{n.keepers(), n.now, will.hosts(n.now)})
+	}
+}
+
+// inherit awaits the hosts of a site that has left.
+func (s *site) inherit(hashes []uint64) {
+	known := map[uint64]bool{}
+	for _, h := range s.everyHost() {
+		known[h.hash] = s.lists(h)
+	}
+	for _, hash := range hashes {
+		if !known[hash] {
+			s.absent[hash] = &host{hash: hash, arrival: s.change(), heard: clock.Never, hearsay: true}
+		}
 	}
 }
 
@@ -66,7 +79,10 @@ func (n *Node) seekKeepers() {
 			}
 			return false
 		}
-		if n.memberOf(n.layout.Own.Groups[0]) != nil {
+		if n.memberOf(n.layout.Own.Groups[0]) == nil {
+			return true
+		}
+		if n.site.inherit(o.hosts); slices.Contains(o.hosts, Nameless) {
 			n.AwaitNameless()
 		}
 		return true

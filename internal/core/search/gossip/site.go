@@ -72,6 +72,9 @@ type site struct {
 	farewells farewells
 	// orphaned has the rolls of sites that have left, until a keeper answers or they are due.
 	orphaned []orphanedRoll
+	// bequeathed is the roll's stamp when the site last sent its bequest, and bequeathedAt the time.
+	bequeathed   stamp
+	bequeathedAt clock.Time
 	// history is the roll's, and saved the roll as it goes to disk. changed has the hosts of the last call.
 	history history
 	saved   *searchwire.Roll

@@ -35,10 +35,11 @@ type witness struct {
 }
 
 // leap has the waiters ask again, since those who replied to an earlier question may have yet to leap too.
+// Their wait starts anew, or it would end before the node is sure.
 func (w *witness) leap(now clock.Time) {
 	w.sureAt = now.Add(handover.Window)
 	for i := range w.waiting {
-		w.waiting[i].question = w.asked + 1
+		w.waiting[i].question, w.waiting[i].since = w.asked+1, now
 	}
 }
 
