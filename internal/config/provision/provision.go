@@ -146,6 +146,9 @@ func (d Dir) copyOperator(former Dir) error {
 			var content []byte
 			if content, err = os.ReadFile(filepath.Join(d.Operator(), file.Name())); err == nil {
 				err = durable.WriteFile(filepath.Join(former.Operator(), file.Name()), content, 0o600)
+			} else if errors.Is(err, fs.ErrNotExist) {
+				// A link to a shared ledger leads nowhere until the first restore.
+				err = nil
 			}
 		}
 	}

@@ -144,3 +144,11 @@ func TestLaterCertificatesKeepWhatWasChosen(t *testing.T) {
 	require.NoError(t, keyring.Serves("west.example.com:7400", "192.0.2.1:7402"))
 	require.ErrorContains(t, keyring.Serves("west.example.com:7400", "east.example.com:7402"), "init --update")
 }
+
+func TestALinkToALedgerThatIsYetToBeMadeStopsNoRestore(t *testing.T) {
+	dir, fleet, options := Dir(t.TempDir()), topologytest.Reference(1, 1), Options{DataRoot: "/data"}
+	require.NoError(t, dir.Init(fleet, options))
+	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "shared.yaml"), filepath.Join(dir.Operator(), "kestrel-generations.yaml")))
+	_, err := dir.InitForRestore(fleet, options)
+	require.NoError(t, err)
+}
