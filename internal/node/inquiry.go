@@ -16,7 +16,8 @@ import (
 
 const (
 	// inquiryPatience ends an inquiry, since sites that have just been added to the file may not exist yet.
-	inquiryPatience = 10 * time.Second
+	// It leaves the longest TTL its time within the 15 s of a failover.
+	inquiryPatience = 5 * time.Second
 	inquiryPause    = 50 * time.Millisecond
 	// An inquiry asks so many sites at once.
 	inquiryWidth = 8
