@@ -37,3 +37,34 @@ func TestAnOnlyVoterIsOutgrownByAMembershipThatItsLogLacks(t *testing.T) {
 	r.barrier = r.LastIndex()
 	require.False(t, r.Outgrown(r.LastIndex()+1), "the entry may add voters")
 }
+
+func TestALaterMembershipOfItsOwnHidesNoChangeFromAnOnlyVoter(t *testing.T) {
+	l := newLoner(t)
+	r := l.core
+	l.ask(&wire.Request{Command: []byte("x")})
+	l.run(3, TickPeriod)
+	r.membership.Index = r.Applied()
+	require.False(t, r.LacksVoters(r.membership.VotersIndex))
+	require.True(t, r.LacksVoters(r.membership.VotersIndex+1))
+
+	r.membership.VotersIndex = 0
+	require.False(t, r.LacksVoters(r.membership.Index), "data of 0.3.0 does not say when its voters changed")
+}
+
+func TestNoLeaderIsFollowedThatWasAloneWhenTheVotersChanged(t *testing.T) {
+	l := newLoner(t)
+	r := l.core
+	l.ask(&wire.Request{Command: []byte("x")})
+	l.run(3, TickPeriod)
+	changed := r.Applied()
+	r.membership.VotersIndex = changed
+	follows := func(term, aloneSince, aloneUntil uint64) bool {
+		heartbeat := &wire.Heartbeat{Term: term, Leading: true, HasState: true, MembersIndex: changed + 9, AloneSince: aloneSince, AloneUntil: aloneUntil}
+		r.Receive("b", &wire.Envelope{Heartbeat: heartbeat})
+		r.Receive("b", &wire.Envelope{Raft: []*wire.RaftMessage{{Type: int32(raftpb.MsgHeartbeat), From: 99, To: r.identity.Replica, Term: term}}})
+		return r.node.BasicStatus().GetTerm() == term
+	}
+	require.False(t, follows(100, 1, changed))
+	require.False(t, follows(101, changed-1, changed+9))
+	require.True(t, follows(102, changed, changed+9))
+}

@@ -52,15 +52,6 @@ func appendNew(sites []string, site string) []string {
 // Voters returns the voting sites in rank order, and the log index of that membership.
 func (r *Replica) Voters() ([]string, uint64) { return r.membership.voterSites, r.membership.Index }
 
-// Outgrown reports whether the replica takes itself for the only voter, although its log lacks the membership that its group
-// has committed at an index. Nothing is committed without an only voter, so its disk has gone back.
-func (r *Replica) Outgrown(index uint64) bool {
-	m := r.membership
-	// A change of voters that is yet to be applied may explain the rest.
-	return index > m.Index && len(m.voterSites) == 1 && m.voterSites[0] == r.Site && r.barrier <= r.applied &&
-		(index <= r.applied || index > max(r.LastIndex(), r.appended))
-}
-
 // VotersHeard yields each voter's region, and how long ago its last heartbeat came.
 func (r *Replica) VotersHeard(yield func(region string, ago time.Duration) bool) {
 	for _, site := range r.membership.voterSites {

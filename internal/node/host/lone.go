@@ -32,9 +32,9 @@ func (r *runner) barred() bool {
 	return r.probation.barred()
 }
 
-// leaveIfOutgrown stops an only voter whose group is known to have committed a membership at an index without it.
-func (r *runner) leaveIfOutgrown(index uint64) {
-	if !r.probation.stamp.Unconfirmed && r.core.Outgrown(index) {
+// leaveIf stops an only voter whose group is known to have committed a membership without it.
+func (r *runner) leaveIf(outgrown bool) {
+	if outgrown && !r.probation.stamp.Unconfirmed {
 		r.stop, r.outgrown = true, true
 	}
 }

@@ -51,6 +51,7 @@ type core interface {
 	Alien(peer *wire.Heartbeat) bool
 	Voters() ([]string, uint64)
 	Outgrown(index uint64) bool
+	LacksVoters(index uint64) bool
 	Close()
 }
 
@@ -313,8 +314,8 @@ func (r *runner) loop() {
 		}
 		for _, m := range taken.messages {
 			r.screen(m.from, m.envelope, now)
-			if heartbeat := m.envelope.Heartbeat; heartbeat.GetLeading() && !heartbeat.Unconfirmed {
-				r.leaveIfOutgrown(heartbeat.MembersIndex)
+			if heartbeat := m.envelope.Heartbeat; heartbeat != nil && !heartbeat.Unconfirmed {
+				r.leaveIf(r.core.LacksVoters(heartbeat.VotersIndex))
 			}
 			if r.outgrown {
 				return
@@ -365,7 +366,7 @@ func (r *runner) publish() {
 		}
 	}
 	r.review(status)
-	r.leaveIfOutgrown(r.changedAt())
+	r.leaveIf(r.core.Outgrown(r.changedAt()))
 	if c, isCell := r.core.(*cell.Cell); isCell {
 		for _, took := range c.TakeFailoverTimes() {
 			r.host.metrics.failoverTimes.Observe(took.Seconds())
