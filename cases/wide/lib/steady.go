@@ -8,11 +8,13 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"strings"
 	"sync"
@@ -22,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/net/socket"
 )
 
 type row = map[string]any
@@ -76,6 +79,43 @@ func work(ctx context.Context, l *client.Lease) {
 	}
 }
 
+// tap notes when an acquire of HOME/q is sent and when its answer comes, which the library does not tell. It needs plain connections.
+type tap struct{ *socket.Conn }
+
+// unanswered has the IDs of those acquires as its keys.
+var unanswered sync.Map
+
+func (t tap) Write(data []byte) (int, error) {
+	// An AcquireRequest has its key, `queue` and the 8 bytes of `request_id` in a row.
+	for _, home := range os.Args[3:] {
+		if _, rest, _ := bytes.Cut(data, []byte(home+"/q\x18\x01\x29")); len(rest) >= 8 {
+			unanswered.Store(string(rest[:8]), nil)
+			note("asked", now(), nil, row{"k": home + "/q", "id": rest[:8]})
+		}
+	}
+	return t.Conn.Write(data)
+}
+
+func (t tap) Read(buffer []byte) (int, error) {
+	size, err := t.Conn.Read(buffer)
+	for id := range unanswered.Range {
+		// This is the `request_id` of an AcquireResponse.
+		if bytes.Contains(buffer[:size], []byte("\x11"+id.(string))) {
+			unanswered.Delete(id)
+			note("answered", now(), nil, row{"id": []byte(id.(string))})
+		}
+	}
+	return size, err
+}
+
+func dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := socket.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return tap{conn.(*socket.Conn)}, nil
+}
+
 func queue(s *client.Session, key string) {
 	for {
 		start := now()
@@ -113,7 +153,7 @@ func must[T any](value T, err error) T {
 }
 
 func main() {
-	c, ttl, homes := must(client.Dial([]string{os.Args[1]})), must(time.ParseDuration(os.Args[2])), os.Args[3:]
+	c, ttl, homes := must(client.Dial([]string{os.Args[1]}, client.WithDialer(dial))), must(time.ParseDuration(os.Args[2])), os.Args[3:]
 	open := func(terms client.Controller) *client.Session {
 		for ; ; time.Sleep(200 * time.Millisecond) {
 			if s, err := c.Open(background, terms); err == nil {
