@@ -7,23 +7,23 @@ type outsideWrites struct {
 	count uint64
 	// sentAt is when the last began, or zero once it or a later probe has been answered.
 	sentAt time.Time
-	// apart says that the last took another connection than the session's, so that no probe waits behind it.
-	apart bool
+	// apart is the size of the last if it took another connection than the session's, so that no probe waits behind it.
+	apart int
 	// answered says that one has been answered since the last renewal.
 	answered bool
 }
 
-// NoteWrite tells the lease's session that another process of this machine is about to write under the lease's fence.
-// Call answered if that write gets an answer. Until then the session checks that large packets reach its node,
+// NoteWrite tells the lease's session that another process of this machine is about to write so many bytes under the lease's fence.
+// Call answered if that write gets an answer. Until then the session checks that packets of that size reach its node,
 // and counts as cut off if they do not, as it does for its own writes.
-func (l *Lease) NoteWrite() (answered func()) {
+func (l *Lease) NoteWrite(bytes int) (answered func()) {
 	l.session.mu.Lock()
 	defer l.session.unlock()
-	return l.session.noteOutsideWrite(true)
+	return l.session.noteOutsideWrite(len(l.key) + max(bytes, 0))
 }
 
 // noteOutsideWrite needs the lock.
-func (s *Session) noteOutsideWrite(apart bool) (answered func()) {
+func (s *Session) noteOutsideWrite(apart int) (answered func()) {
 	o := &s.outside
 	o.count++
 	o.sentAt, o.apart = time.Now(), apart
@@ -44,7 +44,7 @@ func (c *Client) noteWrite(key string, fence Fence) (answered func()) {
 		s.mu.Lock()
 		if l := s.leases[key]; l != nil && l.fence == fence {
 			defer s.unlock()
-			return s.noteOutsideWrite(false)
+			return s.noteOutsideWrite(0)
 		}
 		s.unlock()
 	}

@@ -72,7 +72,7 @@ func TestAnotherProcessesUnansweredWriteShowsAStallIfLargePacketsDoNotCross(t *t
 			lease := s.inherit()
 			time.Sleep(time.Minute)
 			// Without the hole the cell is just slow.
-			lease.NoteWrite()
+			lease.NoteWrite(4 << 10)
 			time.Sleep(6 * time.Second)
 			s.a.locked(func() { s.holds(!s.a.stalled, "stalled while a failover could still wait") })
 			s.stalledFor(time.Second, 7*time.Second, holed)
@@ -81,12 +81,20 @@ func TestAnotherProcessesUnansweredWriteShowsAStallIfLargePacketsDoNotCross(t *t
 	}
 }
 
+func TestASmallOutsideWriteThatIsLateShowsNoStall(t *testing.T) {
+	playMetered(t, true, func(s *scene, large *atomic.Int32) {
+		s.inherit().NoteWrite(5)
+		s.stalledFor(0, 30*time.Second, false)
+		s.holds(large.Load() == 0, "%d large packets were sent", large.Load())
+	})
+}
+
 func TestAnOwnerThatIsIdleOrWhoseOutsideWritesAreAnsweredSendsNoEcho(t *testing.T) {
 	playMetered(t, true, func(s *scene, large *atomic.Int32) {
 		lease := s.inherit()
 		s.stalledFor(0, time.Minute, false)
 		for range 100 {
-			answered := lease.NoteWrite()
+			answered := lease.NoteWrite(4 << 10)
 			time.Sleep(500 * time.Millisecond)
 			answered()
 		}
@@ -100,7 +108,7 @@ func TestAnsweredOutsideWritesDoNotHideTheSessionsOwnStall(t *testing.T) {
 		lease := s.inherit()
 		putAsync(lease, string(make([]byte, 4<<10)))
 		for range 40 {
-			lease.NoteWrite()()
+			lease.NoteWrite(4 << 10)()
 			time.Sleep(100 * time.Millisecond)
 		}
 		s.a.locked(func() { s.holds(s.a.stalled, "the session is not stalled") })

@@ -35,8 +35,10 @@ const (
 	// These go behind the session's requests.
 	smallProbe probeKind = iota
 	echoProbe
-	// This has a connection of its own, since it would hold up small writes on a path that drops it.
+	// These have a connection of their own, since they would hold up small writes on a path that drops them.
 	longEchoProbe
+	// This one is no larger than the outside write that it follows.
+	outsideEchoProbe
 )
 
 // stall finds out whether a session's requests or events fail to cross to or from its node although its renewals do, as on a path
@@ -82,12 +84,15 @@ func (s *Session) watchStall(l *link) (leave bool) {
 	if !st.probing && (proves || unprobed && now.Sub(st.quietSince) >= stallProbeAfter) {
 		st.probing = true
 		kind := smallProbe
-		if s.owesProof() || outside && s.outside.apart {
+		switch {
+		case s.owesProof():
 			kind = echoProbe
-		} else if proves {
+		case outside && s.outside.apart > 0:
+			kind = outsideEchoProbe
+		case proves:
 			kind = longEchoProbe
 		}
-		go s.probeStall(l, kind)
+		go s.probeStall(l, kind, s.outside.apart)
 	}
 	// Blips and loss may make every probe's time a bad one, so a node that is heard has that excuse only until a failover is due.
 	if st.missed && l.unanswered <= 1 && !st.hasTime(keptFor(s.controller.TTL)+blipsDelay) {
@@ -144,8 +149,8 @@ func (s *Session) leavesUnechoed(ctx context.Context, n *node) bool {
 	return transient(err)
 }
 
-// leavesLongEcho reports whether the longest echo fails to come back over a new connection.
-func (s *Session) leavesLongEcho(ctx context.Context, n *node) bool {
+// leavesEchoApart reports whether an echo fails to come back over a new connection.
+func (s *Session) leavesEchoApart(ctx context.Context, n *node, bytes int) bool {
 	conn, err := s.client.dial(n.addr, newSilenceWatch())
 	if err != nil {
 		return true
@@ -153,12 +158,12 @@ func (s *Session) leavesLongEcho(ctx context.Context, n *node) bool {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, stallPatience)
 	defer cancel()
-	request := &kestrelv1.RenewRequest{Session: s.token, Echo: make([]byte, longestEchoBytes)}
+	request := &kestrelv1.RenewRequest{Session: s.token, Echo: make([]byte, bytes)}
 	_, err = kestrelv1.NewOwnershipClient(conn).Renew(ctx, request, grpc.WaitForReady(true))
 	return transient(err)
 }
 
-func (s *Session) probeStall(l *link, kind probeKind) {
+func (s *Session) probeStall(l *link, kind probeKind, outsideBytes int) {
 	began, before := time.Now(), l.node.watch.progress()
 	var answered, timedOut bool
 	switch kind {
@@ -166,7 +171,10 @@ func (s *Session) probeStall(l *link, kind probeKind) {
 		answered = !s.leavesUnechoed(l.life, l.node)
 		timedOut = !answered && time.Since(began) >= stallPatience
 	case longEchoProbe:
-		answered = !s.leavesLongEcho(l.life, l.node)
+		answered = !s.leavesEchoApart(l.life, l.node, longestEchoBytes)
+	case outsideEchoProbe:
+		answered = !s.leavesEchoApart(l.life, l.node, min(outsideBytes, echoBytes))
+		timedOut = !answered && time.Since(began) >= stallPatience
 	case smallProbe:
 		answered, timedOut = sendProbe(l.life, l.node.data, stallPatience)
 	}

@@ -6,10 +6,9 @@ Fixed for `Client.Put`, and for `kestrel put` under `hold` on Linux. Open for ot
 - **Showed:** the machine's link dropped large packets. A program under `hold` failed every `kestrel put`, and a queued controller had no grant after 60 s. Go's `Client.Put` beside a session did the same for 32 s.
 - **Cause:** a Go session [judged its path](bug-owner-cannot-write-to-its-node.md) by its own requests alone. Python counts all its client's writes.
 - **Fix:** a session is told of other writes under its fences. `Client.Put` shares its connection, so the usual probe follows it. `kestrel put` tells `hold` through a Unix socket,
-  and after a second without an answer the session sends an echo of 2 KiB. One that is missed counts only once a failover is due. The cases take 10.4 and 7.0 s.
+  and after a second without an answer the session sends an echo of that size, up to 2 KiB. One that is missed counts only once a failover is due. The cases take 10.4 and 7.0 s.
 - **Cost:** at most one echo a second, while the program's writes are late. None for a program that is idle or answered in time. `Client.Put` looks through its client's sessions.
-  A program whose small writes pass can lose its record if its path drops large packets and its cell takes over 7 s to answer.
-- **Failed attempt:** the first missed echo counted. At 25% loss each way, a `hold` was then in doubt 9 times in 90 s, against none before.
+- **Failed attempts:** 2 KiB for any write [evicted small writers](bug-echo-evicts-small-hold.md). Before that, the first missed echo counted. At 25% loss each way, a `hold` was then in doubt 9 times in 90 s, against none before.
   Now two were 11 times in 150 s, against 7 before. No lease was lost there, or with writes of 1 MB over 1 Mbit/s.
 - **Open:** `hold` does not see writes by a program's own client (`hold-cannot-see-own-client`, expected to fail), or any on macOS.
   By reading, if only the path to one node drops large packets, `hold` moves to another and keeps the record, while a `put` that lists only the first goes on failing.

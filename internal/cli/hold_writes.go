@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
@@ -52,27 +53,29 @@ func (n writeNotices) close() {
 }
 
 // forward calls note for each write under a fence, and what that returns for an answer, until the socket is closed.
-func (n writeNotices) forward(key string, fence client.Fence, note func() (answered func())) {
+func (n writeNotices) forward(key string, fence client.Fence, note func(bytes int) (answered func())) {
 	for answered, buffer := func() {}, make([]byte, maxNoticeBytes); n.conn != nil; {
 		size, _, err := n.conn.ReadFrom(buffer)
 		if err != nil {
 			return
 		}
+		count, _, _ := strings.Cut(string(buffer[:size]), " ")
+		bytes, _ := strconv.Atoi(count)
 		switch string(buffer[:size]) {
-		case notice(n.secret, writeSent, key, fence):
-			answered = note()
-		case notice(n.secret, writeAnswered, key, fence):
+		case notice(n.secret, writeSent, key, fence, bytes):
+			answered = note(bytes)
+		case notice(n.secret, writeAnswered, key, fence, bytes):
 			answered()
 		}
 	}
 }
 
-func notice(secret, event, key string, fence client.Fence) string {
-	return fmt.Sprintln(secret, event, key, fence)
+func notice(secret, event, key string, fence client.Fence, bytes int) string {
+	return fmt.Sprintln(bytes, secret, event, key, fence)
 }
 
 // tellHolder passes on an event of a write, if this process runs under hold. The write does not depend on it.
-func tellHolder(event, key string, fence client.Fence) {
+func tellHolder(event, key string, fence client.Fence, bytes int) {
 	name, secret, held := strings.Cut(os.Getenv(holderVariable), " ")
 	if !held {
 		return
@@ -83,5 +86,5 @@ func tellHolder(event, key string, fence client.Fence) {
 	}
 	defer conn.Close()
 	_ = conn.SetWriteDeadline(time.Now().Add(noticePatience))
-	_, _ = conn.Write([]byte(notice(secret, event, key, fence)))
+	_, _ = conn.Write([]byte(notice(secret, event, key, fence, bytes)))
 }

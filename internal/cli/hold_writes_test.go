@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -14,27 +15,27 @@ func TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence(t *testing.T) {
 	}
 	notices, heard := listenForWrites(), make(chan string, 8)
 	defer notices.close()
-	go notices.forward("home/key", 7, func() func() {
-		heard <- writeSent
+	go notices.forward("home/key", 7, func(bytes int) func() {
+		heard <- fmt.Sprint(writeSent, bytes)
 		return func() { heard <- writeAnswered }
 	})
 	_, setting, _ := strings.Cut(notices.setting(), "=")
 	t.Setenv(holderVariable, setting+"guess")
-	tellHolder(writeSent, "home/key", 7)
+	tellHolder(writeSent, "home/key", 7, 42)
 	t.Setenv(holderVariable, setting)
-	tellHolder(writeSent, "home/other", 7)
-	tellHolder(writeSent, "home/key", 6)
-	tellHolder(writeSent, "home/key", 7)
-	tellHolder(writeAnswered, "home/key", 7)
-	require.Equal(t, []string{writeSent, writeAnswered}, []string{<-heard, <-heard})
+	tellHolder(writeSent, "home/other", 7, 42)
+	tellHolder(writeSent, "home/key", 6, 42)
+	tellHolder(writeSent, "home/key", 7, 42)
+	tellHolder(writeAnswered, "home/key", 7, 42)
+	require.Equal(t, []string{writeSent + "42", writeAnswered}, []string{<-heard, <-heard})
 
 	// A holder that is paused or gone holds no write up.
 	paused := listenForWrites()
 	_, setting, _ = strings.Cut(paused.setting(), "=")
 	t.Setenv(holderVariable, setting)
 	for range 20 {
-		tellHolder(writeSent, "home/key", 7)
+		tellHolder(writeSent, "home/key", 7, 42)
 	}
 	paused.close()
-	tellHolder(writeSent, "home/key", 7)
+	tellHolder(writeSent, "home/key", 7, 42)
 }

@@ -48,10 +48,10 @@ func putCommand() *cobra.Command {
 				return err
 			}
 		}
-		tellHolder(writeSent, args[0], *fence)
+		tellHolder(writeSent, args[0], *fence, len(value))
 		version, err := c.Put(ctx, args[0], value, *fence, conditions()...)
 		if err == nil || errors.Is(err, client.ErrVersionMismatch) {
-			tellHolder(writeAnswered, args[0], *fence)
+			tellHolder(writeAnswered, args[0], *fence, len(value))
 		}
 		if err != nil {
 			return err
