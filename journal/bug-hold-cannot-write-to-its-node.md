@@ -12,6 +12,7 @@ Fixed for `Client.Put`, and for `kestrel put` under `hold` on Linux. Open for ot
   Now two were 11 times in 150 s, against 7 before. No lease was lost there, or with writes of 1 MB over 1 Mbit/s.
 - **Open:** `hold` does not see writes by a program's own client (`hold-cannot-see-own-client`, expected to fail), or any on macOS.
   By reading, if only the path to one node drops large packets, `hold` moves to another and keeps the record, while a `put` that lists only the first goes on failing.
+  Puts just under the path's limit, of which some passed, took 20 and 26 s to fail over in one run. By reading, a `hold` does not hear of puts under another `hold` inside it.
 - **Not tried:** an echo every few seconds. It would cost every holder traffic, and kill a program that writes little or nothing, as [the check of heirs](bug-checked-heir-loses-own-leases.md) does.
 - **Tests:** the cases, `TestAPutBesideTheSessionThatDoesNotReachTheNodeShowsAStall` and `TestAnotherProcessesUnansweredWriteShowsAStallIfLargePacketsDoNotCross` in `client`, which fail without the fix,
   and `TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence` in `internal/cli`.
