@@ -128,7 +128,22 @@ Ten cores of a 32-core AMD EPYC that ran nothing else. The two builds of each pa
 | `0d9c14a` | 384 nodes, `--repair` | All three passed. One had 215 failed writes, and a stall of 7.9 s | 6.71, 3.41, 3.69 | 3.69, 3.50, 2.55 |
 | `07a3f0d` | The same | All three passed, with no failed write. Repair took 55 to 65 s | 3.79, 3.88, 4.46 | 3.81, 3.07, 3.87 |
 
-The larger fleet kept 9.3 of the ten cores busy, and its leases were in doubt 97,000 to 1.3 million times a run. So the collapses above needed the other work beside them.
+The larger fleet kept 9.3 of the ten cores busy, and its leases were in doubt 97,000 to 1.3 million times a run.
+
+## It collapses on an idle machine too
+
+Later runs of the 320 nodes, again on ten cores of a virtual machine. Every run is listed. Where a run was stopped, its history was not checked.
+
+| Build | Machine | Result |
+|---|---|---|
+| `1d107de` and `3ab45601`, three each in turn | A fresh one | None finished in 420 s, with all ten cores busy. No output was kept |
+| `c6bf39d8` | Shared with other tests | **Failed**: 649 false failovers, no violation, write gap p99 10.1 s |
+| `c6bf39d8` | Idle but for a build on other cores | Passed, with a write gap p99 of 3.32 s. After the region's return 6,714 writes failed, and the longest stall was 94 s |
+| `87305d4` | The same | **Collapsed** to under 250 writes a second, and was stopped after 240 s |
+| `c6bf39d8` | Idle | **Collapsed**, and was stopped after 240 s |
+
+The run that passed took 1,656 s of processor time, where earlier builds took about 1,000. Whether the machines were slower or the builds dearer was not separated,
+but 0.4.0 took over 4,200 s without finishing, where it had taken under 1,900. So the five clean runs above needed some slack, and the collapse is not cured.
 
 ## The short form
 
