@@ -27,9 +27,11 @@ const (
 	// FormatWholeLots keeps a lot whole through a revoke or a cancel, and returns a declined record to its former pool.
 	// A request comes before other pools, is told if its record goes to one, and changes nothing if it gives up.
 	FormatWholeLots
+	// Format060 has the changes of release 0.6.0.
+	Format060
 
 	// CurrentFormat is the one that this release writes, and the newest that it reads.
-	CurrentFormat = FormatWholeLots
+	CurrentFormat = Format060
 )
 
 // ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has
