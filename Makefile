@@ -23,7 +23,7 @@ generate:
 		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size+pool:. \
 		$(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)
 
-# `make fixture RELEASE=0.5.0` writes a release's data folder and backup, which later releases' tests open.
+# `make fixture RELEASE=0.6.0` writes a release's data folder and backup, which later releases' tests open.
 fixture:
 	go test ./internal/disk/store -count=1 -run '^TestReleasedFolderOpens$$' -new-fixture $(RELEASE)
 
@@ -39,12 +39,13 @@ AUDIT_identity := -seed 31 -rounds 8 $(SMALL) -overlap 3 -faults renumber,foreig
 AUDIT_outsiders := -seed 33 -rounds 8 $(SMALL) $(EVERYONE) -overlap 3 -faults python,hold,controller,pause,dark-region,majority,move-home
 AUDIT_starved := -seed 34 -rounds 8 $(SMALL) -overlap 1 -faults starve,pause,kill
 AUDIT_greedy := -seed 35 -rounds 6 $(SMALL) -overlap 2 -site-cpu 0.3 -site-memory 256 -faults greedy
+AUDIT_0.5.0 = -seed 13 -rounds 4 $(SMALL) -large 20 $(call FROM,0.5.0,0.5.0)
 AUDIT_0.4.0 = -seed 9 -rounds 4 $(SMALL) -large 20 $(call FROM,0.4.0,0.4.0)
 AUDIT_0.3.0 = -seed 8 -rounds 4 $(SMALL) -large 20 $(call FROM,0.3.0,0.3.0)
 AUDIT_moves := -seed 36 -rounds 8 $(SMALL) $(EVERYONE) -guests -overlap 3 -faults drain,pause,kill,controller -beside move-home
 AUDIT_links := -seed 600 -rounds 6 $(SMALL) -overlap 1 -bulk 4 -large 20 -faults leader-link,follower-link,region-link
 AUDIT_patience := -seed 701 -rounds 5 $(SMALL) -varied -lasting -overlap 1 -faults deaf-pair -beside stutter
-SHORT := identity mixed links outsiders whole protocols slow-links starved moves 0.4.0 0.3.0 greedy patience
+SHORT := identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home
@@ -63,6 +64,7 @@ COMMIT_0.1.0 := 7e6adda
 COMMIT_0.2.0 := 34b8e35
 COMMIT_0.3.0 := b846b12
 COMMIT_0.4.0 := 1d107de
+COMMIT_0.5.0 := 6d0dab86
 # The nodes' release, and that of the old actors.
 FROM = -from $(CURDIR)/bin/released/$(1)/kestrel -old-actor $(CURDIR)/bin/released/$(2)/audit
 
@@ -78,7 +80,7 @@ audit-program: build
 $(SHORT:%=audit-%) $(LONG:%=audit-%): audit-%: audit-program
 	bin/audit -binary $(CURDIR)/bin/kestrel $(AUDIT_$*)
 
-audit-0.4.0: bin/released/0.4.0/kestrel
+audit-0.5.0 audit-0.4.0: audit-%: bin/released/%/kestrel
 audit-0.3.0 audit-0.2.0 audit-0.1.0: audit-%: bin/released/%/kestrel bin/released/0.3.0/kestrel
 
 .PRECIOUS: bin/released/%/kestrel

@@ -28,7 +28,7 @@ import (
 
 // Each release wrote the data folder of a one-site cluster that crashed, and a backup from a little
 // earlier. Those files stay as they are.
-var releases = []string{"0.3.0", "0.4.0"}
+var releases = []string{"0.3.0", "0.4.0", "0.5.0"}
 
 const fixtureBytes = 100
 
@@ -122,16 +122,20 @@ func TestReleasedFolderOpens(t *testing.T) {
 	forEachRelease(t, testFolderOpens)
 }
 
+func describeRecords(t *testing.T, site *launch.Site) (records []string) {
+	for record, err := range dial(t, site).List(t.Context(), client.Filter{}) {
+		require.NoError(t, err)
+		records = append(records, fmt.Sprintf("%s %d %d %s", record.Key, record.Version, record.Fence, record.Pool))
+	}
+	return records
+}
+
 func testFolderOpens(t *testing.T, release string) {
 	cluster, site := withFixture(t, release)
 	require.NoError(t, site.Start())
 	launchtest.WaitReady(t, cluster)
 	requireValues(t, site, append(savedKeys, loggedKeys...), fixtureBytes)
-	var records []string
-	for record, err := range dial(t, site).List(t.Context(), client.Filter{}) {
-		require.NoError(t, err)
-		records = append(records, fmt.Sprintf("%s %d %d %s", record.Key, record.Version, record.Fence, record.Pool))
-	}
+	records := describeRecords(t, site)
 	require.Equal(t, []string{"billing/logged 1 4 ", "billing/saved 1 2 ", "r0-s0/logged 1 3 ", "r0-s0/pooled 1 1 pool"}, records)
 	lease, err := open(t, site, client.Controller{Name: "next"}).TryAcquire(t.Context(), "billing/new")
 	require.NoError(t, err)
@@ -142,17 +146,22 @@ func testFolderOpens(t *testing.T, release string) {
 	require.NoError(t, err)
 	require.Empty(t, setAside)
 
-	// Both releases refuse a folder with any such name but replicas-v1.
-	formats, err := filepath.Glob(filepath.Join(site.DataDir, "replicas-v*"))
-	require.NoError(t, err)
-	require.Greater(t, len(formats), 1, "an older release would open the folder, and misread its new entries")
+	// Each release refuses a folder with such a name that it does not know.
+	require.FileExists(t, filepath.Join(site.DataDir, fmt.Sprint("replicas-v1.log-format-", replica.CurrentFormat)),
+		"an older release would open the folder, and misread its new entries")
 }
 
 func TestReleasedBackupRestores(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, release string) {
 		site := launchtest.Start(t, launch.Spec{Sites: []int{1}}).Sites[0]
-		kestrel(t, "restore", fixtureBackup(release), "--generation", "1", "--ledger", filepath.Join(t.TempDir(), "ledger"), "--addr", site.Addr)
+		restore := []string{"restore", fixtureBackup(release), "--generation", "1", "--ledger", filepath.Join(t.TempDir(), "ledger"), "--addr", site.Addr}
+		if release != "0.3.0" && release != "0.4.0" {
+			// Later releases keep a ledger beside a backup, and the fixture has none.
+			restore = append(restore, "--new-ledger")
+		}
+		kestrel(t, restore...)
 		requireValues(t, site, savedKeys, fixtureBytes)
+		require.Equal(t, []string{"billing/saved 1 2 ", "r0-s0/pooled 1 1 pool"}, describeRecords(t, site))
 	})
 }
 
