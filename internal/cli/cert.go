@@ -88,7 +88,7 @@ func certIssueCommand() *cobra.Command {
 	authorityFlag(command, &dir)
 	flags := command.Flags()
 	flags.StringVar(&out, "out", "", "the `directory` for the identity; for a node, its site's by default")
-	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use, such as nyc/ or, for every home, */subscribers/; repeat it for more")
+	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use, such as nyc/, subscribers. for a key space, or */radios/ in every home; repeat it for more")
 	flags.StringArrayVar(&hosts, "host", nil, "a further name or address at which clients reach the node; later certificates keep it")
 	flags.StringArrayVar(&dropped, "drop-host", nil, "a name or address of the node's present certificate that the new one leaves out")
 	flags.DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts, such as 2160h")

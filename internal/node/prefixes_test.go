@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/net/pki"
@@ -64,4 +66,38 @@ func TestAnOlderConnectionCountsOnlyOnceTheNewerCertificateIsRevoked(t *testing.
 	require.False(t, recalledWithin(10))
 	s.cert("revoke", serial)
 	require.True(t, recalledWithin(int(patience/limits.RenewalPeriod)))
+}
+
+func TestASpacesPrefixOpensNoOtherSpace(t *testing.T) {
+	t.Parallel()
+	s := secured{t, launchtest.Start(t, launch.Spec{Sites: []int{1}, ClientTLS: true})}
+	operator, err := client.Dial([]string{s.Sites[0].Addr}, client.WithTLS(s.TLS))
+	require.NoError(t, err)
+	defer operator.Close()
+	session, err := operator.Open(t.Context(), client.Controller{Name: "writer"})
+	require.NoError(t, err)
+	ours, theirs := client.Space("users").Key("1"), client.Space("users.eu").Key("1")
+	for space, key := range map[string]string{"users": ours, "users.eu": theirs} {
+		out, err := s.as(s.Files.Operator(), "admin", "add-space", space)
+		require.NoError(t, err, out)
+		_, err = session.Acquire(t.Context(), key)
+		require.NoError(t, err)
+	}
+	space, _ := s.issue("controller/space", "--prefix", "users.")
+	for _, identity := range []string{space, s.Files.Operator()} {
+		out, err := s.as(identity, "list", "users.")
+		require.NoError(t, err, out)
+		require.Contains(t, out, ours)
+		require.NotContains(t, out, theirs)
+	}
+	theirHome, _, _ := strings.Cut(theirs, "/")
+	for _, command := range [][]string{{"get", theirs}, {"hold", theirs}, {"list", "users.eu."}, {"list", theirHome + "/"}, {"watch", theirHome + "/"}} {
+		out, err := s.as(space, command...)
+		require.Error(t, err, command)
+		require.Contains(t, out, "may not", command)
+	}
+	home, _ := s.issue("controller/home", "--prefix", "users")
+	out, err := s.as(home, "list", "users")
+	require.NoError(t, err, out)
+	require.NotContains(t, out, "users.")
 }

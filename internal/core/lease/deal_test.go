@@ -2,10 +2,12 @@ package lease
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -197,3 +199,30 @@ func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
 }
 
 func anyone(SessionID) bool { return true }
+
+func TestADealMatchesWholeHomesAndSpacesFrom060(t *testing.T) {
+	keys := []string{"h/a", "h2/a", "s.07/a", "s.eu.07/a"}
+	for format, want := range map[replica.Format][]string{
+		replica.Format050: {"c@site", "c@site", "c@site", "c@site"},
+		replica.Format060: {"c@site", "", "c@site", ""},
+	} {
+		c := newCell(t)
+		c.SetFormat(format)
+		for _, key := range keys {
+			home, _, _ := strings.Cut(key, "/")
+			c.do(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home}}})
+			c.take(1, key)
+		}
+		narrow := standBy(2, 100)
+		narrow.GetAttach().Controller.Prefixes = []string{"h", "s."}
+		c.ok(narrow)
+		c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+		require.Equal(t, want, c.owners(keys...))
+
+		// Those who plan the standbys must tell apart what the deal does.
+		cuts := c.stretchesOf([]string{"h", "s."})
+		require.NotEqual(t, cuts.of("h/a"), cuts.of("h2/a"))
+		require.NotEqual(t, cuts.of("s.07/a"), cuts.of("s.eu.07/a"))
+		require.Equal(t, cuts.of("s.07/a"), cuts.of("s.63/a"))
+	}
+}

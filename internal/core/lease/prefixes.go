@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -15,11 +16,19 @@ import (
 // allows reports whether a controller's prefixes cover a key.
 func (s *State) allows(controller *wire.Controller, key string) bool {
 	for _, prefix := range controller.GetPrefixes() {
-		if strings.HasPrefix(key, prefix) || !s.legacy() && limits.Covers(prefix, key) {
+		if s.covers(prefix, key) {
 			return true
 		}
 	}
 	return len(controller.GetPrefixes()) == 0
+}
+
+// covers reads a prefix as the entry's release did. Before 0.6.0 it was plain text, so that "nyc" covered nyc2/a.
+func (s *State) covers(prefix, key string) bool {
+	if s.format >= replica.Format060 {
+		return limits.Covers(prefix, key)
+	}
+	return strings.HasPrefix(key, prefix) || !s.legacy() && limits.Covers(prefix, key)
 }
 
 // mayHold reports whether a session's prefixes cover all of some records.

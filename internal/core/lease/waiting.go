@@ -38,14 +38,22 @@ const afterPrefix = "\xff"
 
 func (s *State) stretchesOf(prefixes []string) stretches {
 	cuts := stretches{"", afterPrefix}
+	around := func(keys string) { cuts = append(cuts, keys, keys+afterPrefix) }
 	for _, prefix := range prefixes {
-		within, everywhere := strings.CutPrefix(prefix, limits.AnyHome)
+		everywhere := strings.HasPrefix(prefix, limits.AnyHome)
 		if !everywhere {
-			cuts = append(cuts, prefix, prefix+afterPrefix)
+			around(prefix)
+		}
+		if !everywhere && strings.Contains(prefix, "/") {
 			continue
 		}
+		// A key space stays one stretch, but for strangers in its midst, such as subscribers.eu.07 in "subscribers.".
 		for home := range s.homes {
-			cuts = append(cuts, home+"/"+within, home+"/"+within+afterPrefix)
+			if names, opened := limits.Opens(prefix, home); everywhere {
+				around(home + "/" + names)
+			} else if !opened && strings.HasPrefix(home, prefix) {
+				around(home + "/")
+			}
 		}
 	}
 	slices.Sort(cuts)

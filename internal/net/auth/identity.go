@@ -43,8 +43,7 @@ const (
 type Identity struct {
 	Role Role
 	Name string
-	// Prefixes are the beginnings of the keys that a controller may use. One that starts with
-	// limits.AnyHome holds in every home.
+	// Prefixes name the keys that a controller may use, as limits.Covers reads them.
 	Prefixes []string
 	// Withdrawn, if set, reports whether the caller's certificate has since expired or been revoked.
 	Withdrawn func() bool
@@ -98,19 +97,24 @@ func (id Identity) Validate() error {
 // IsOperator reports whether the caller may do everything.
 func (id Identity) IsOperator() bool { return id.Role == RoleOperator }
 
-// MayUseKey checks reading, holding or writing a key. Given a prefix, it checks every key under it.
-func (id Identity) MayUseKey(key string) error {
-	if id.IsOperator() {
+// MayUseKey checks reading, holding or writing a key. Given a prefix within one home, it checks every key under it.
+func (id Identity) MayUseKey(key string) error { return id.mayUse(key, limits.Covers) }
+
+// MayListHomes checks a list of the homes whose names begin with some text. It shows only those that the caller [Identity.Sees].
+func (id Identity) MayListHomes(text string) error { return id.mayUse(text, limits.Lists) }
+
+// Sees reports whether the caller may use every key of a home.
+func (id Identity) Sees(home string) bool { return id.allows(home+"/", limits.Covers) }
+
+func (id Identity) mayUse(keys string, by func(prefix, keys string) bool) error {
+	if id.allows(keys, by) {
 		return nil
 	}
-	if id.Role == RoleController {
-		for _, prefix := range id.Prefixes {
-			if limits.Covers(prefix, key) {
-				return nil
-			}
-		}
-	}
-	return status.Errorf(codes.PermissionDenied, "%s may not use %q", id, key)
+	return status.Errorf(codes.PermissionDenied, "%s may not use %q", id, keys)
+}
+
+func (id Identity) allows(keys string, by func(prefix, keys string) bool) bool {
+	return id.IsOperator() || id.Role == RoleController && slices.ContainsFunc(id.Prefixes, func(prefix string) bool { return by(prefix, keys) })
 }
 
 // MayCall checks the role against a method's full gRPC name. Its handler checks what the request names.

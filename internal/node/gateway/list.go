@@ -48,11 +48,11 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 	defer cancel()
 	prefixes, homes := []string{request.Prefix}, uint64(0)
 	if home == "" {
-		if prefixes, homes = g.homesToList(request); homes != request.ReadAt.GetHomes() {
+		if prefixes, homes = g.homesToList(who, request); homes != request.ReadAt.GetHomes() {
 			if err := g.config.Caller.Table().Resolver().ResolveHomes(bounded, request.Prefix); err != nil {
 				return nil, asFailure(err)
 			}
-			prefixes, homes = g.homesToList(request)
+			prefixes, homes = g.homesToList(who, request)
 		}
 		if len(prefixes) == 0 {
 			return &kestrelv1.ListResponse{}, nil
@@ -89,8 +89,18 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 // homesToList returns, in key order, the prefixes of the homes that a list has yet to finish. The
 // digest, which is never zero, is of all that the table has for it: a node whose digest is that of the
 // page before knows the homes that the directory named then.
-func (g *Server) homesToList(request *kestrelv1.ListRequest) (prefixes []string, digest uint64) {
-	for _, homes := range g.config.Caller.Table().Homes(func(home string) bool { return strings.HasPrefix(home, request.Prefix) }) {
+func (g *Server) homesToList(who caller, request *kestrelv1.ListRequest) (prefixes []string, digest uint64) {
+	table := g.config.Caller.Table()
+	// The prefix of a key space means that space alone: "subscribers." lists nothing of subscribers.eu.
+	_, known := table.Home(limits.FirstHome(request.Prefix))
+	space := known && strings.HasSuffix(request.Prefix, limits.SpaceSeparator)
+	listed := func(home string) bool {
+		if space && !limits.Covers(request.Prefix, home+"/") {
+			return false
+		}
+		return strings.HasPrefix(home, request.Prefix) && who.Sees(home)
+	}
+	for _, homes := range table.Homes(listed) {
 		for _, home := range homes {
 			digest += xxhash.Sum64String(home)
 			if prefix := home + "/"; prefix > request.After || strings.HasPrefix(request.After, prefix) {

@@ -24,7 +24,7 @@ type team struct {
 
 // teamName tells teams apart. It leaves out the keys of a member's own site, with whose cell it stands by anyway.
 func teamName(e *enrolment) string {
-	shared := slices.DeleteFunc(slices.Clone(e.Prefixes), func(prefix string) bool { return strings.HasPrefix(prefix, e.site+"/") })
+	shared := slices.DeleteFunc(slices.Clone(e.Prefixes), func(prefix string) bool { return limits.FirstHome(prefix) == e.site })
 	slices.Sort(shared)
 	return strings.Join(shared, "\n")
 }
@@ -41,7 +41,8 @@ func (t *team) reaches(homes []*wire.HomeState) bool {
 
 func reaches(prefix string, homes []*wire.HomeState) bool {
 	return strings.HasPrefix(prefix, limits.AnyHome) || slices.ContainsFunc(homes, func(home *wire.HomeState) bool {
-		return home.Phase != wire.HomeState_MOVED && (strings.HasPrefix(home.Name, prefix) || strings.HasPrefix(prefix, home.Name+"/"))
+		_, opened := limits.Opens(prefix, home.Name)
+		return opened && home.Phase != wire.HomeState_MOVED
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -58,8 +57,8 @@ func readableKey(id auth.Identity, site string, table *route.Table) string {
 			return home + "/-"
 		}
 		for _, prefix := range id.Prefixes {
-			if in, name, exact := strings.Cut(prefix, "/"); in == home || exact && in+"/" == limits.AnyHome || !exact && strings.HasPrefix(home, in) {
-				return home + "/" + cmp.Or(name, "-")
+			if names, opened := limits.Opens(prefix, home); opened {
+				return home + "/" + cmp.Or(names, "-")
 			}
 		}
 		return ""
@@ -73,10 +72,8 @@ func readableKey(id auth.Identity, site string, table *route.Table) string {
 	}
 	// The node may have yet to ask for the homes of a key space or another region.
 	for _, prefix := range id.Prefixes {
-		if home, _, exact := strings.Cut(prefix, "/"); exact {
+		if home := limits.FirstHome(prefix); home != "" {
 			return keyIn(home)
-		} else if space, whole := strings.CutSuffix(prefix, limits.SpaceSeparator); whole {
-			return limits.SpaceKey(space, "-")
 		}
 	}
 	return ""

@@ -21,9 +21,9 @@ func TestASessionIsToldOfAKeyThatItMayRead(t *testing.T) {
 		"*/radios/":    "nyc/radios/",
 		"bos/ nyc/a":   "nyc/a",
 		"gone/ bos/":   "bos/-",
-		"b":            "bos/-",
+		"bos":          "bos/-",
 		"far/a/":       "far/a/",
-		"subscribers.": limits.SpaceKey("subscribers", "-"),
+		"subscribers.": limits.SpaceHome("subscribers", 0) + "/-",
 	} {
 		id := auth.Identity{Role: auth.RoleController, Prefixes: strings.Split(prefixes, " ")}
 		key := readableKey(id, "nyc", table)

@@ -241,7 +241,7 @@ func (c caller) prefixHome(prefix string) (string, error) {
 	}
 	home, _, inHome := strings.Cut(prefix, "/")
 	if !inHome {
-		home = ""
+		return "", c.MayListHomes(prefix)
 	} else if home == "" {
 		return "", invalidf("prefix %q names no home", prefix)
 	}

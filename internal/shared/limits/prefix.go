@@ -2,26 +2,68 @@ package limits
 
 import "strings"
 
+// A certificate's prefix names whole homes, and may go on with the beginning of names in them:
+//
+//	""              every home
+//	"*/radios/"     radios/ in every home
+//	"nyc", "nyc/"   the home nyc, and not nyc2
+//	"nyc/radios/"   radios/ in that home
+//	"subscribers."  the homes of that key space, and not those of subscribers.eu
+
 // AnyHome begins a prefix that holds in every home, such as "*/subscribers/". No home has this name.
 const AnyHome = "*/"
 
-// Covers reports whether a certificate's prefix allows a key. Given the beginning of keys, it
-// reports whether the prefix allows all of them.
-func Covers(prefix, key string) bool {
-	within, everywhere := strings.CutPrefix(prefix, AnyHome)
-	if !everywhere {
-		return strings.HasPrefix(key, prefix)
+// Opens reports whether a certificate's prefix allows any key of a home, and what those keys' names begin with.
+func Opens(prefix, home string) (names string, opened bool) {
+	homes, names, inHome := strings.Cut(prefix, "/")
+	switch {
+	case prefix == "" || strings.HasPrefix(prefix, AnyHome):
+		return names, true
+	case !inHome && strings.HasSuffix(prefix, SpaceSeparator):
+		return "", inSpace(prefix, home)
 	}
-	_, name, _ := strings.Cut(key, "/")
-	return strings.HasPrefix(name, within)
+	return names, home == homes
+}
+
+// Covers reports whether a certificate's prefix allows a key. Given a home, a slash and the beginning
+// of names, it reports whether the prefix allows all those keys.
+func Covers(prefix, key string) bool {
+	home, name, inHome := strings.Cut(key, "/")
+	names, opened := Opens(prefix, home)
+	return prefix == "" || inHome && opened && strings.HasPrefix(name, names)
+}
+
+// FirstHome is the first home that a certificate's prefix names. It is empty if the prefix holds in every home.
+func FirstHome(prefix string) string {
+	home, _, inHome := strings.Cut(prefix, "/")
+	switch space, whole := strings.CutSuffix(home, SpaceSeparator); {
+	case strings.HasPrefix(prefix, AnyHome):
+		return ""
+	case whole && !inHome:
+		return SpaceHome(space, 0)
+	}
+	return home
 }
 
 // Meet reports whether some key is allowed by both of two prefixes.
 func Meet(a, b string) bool {
-	if strings.HasPrefix(a, AnyHome) || strings.HasPrefix(b, AnyHome) {
-		// A prefix without a slash allows every name in its homes.
-		_, a, _ = strings.Cut(a, "/")
-		_, b, _ = strings.Cut(b, "/")
+	// If they share a home, it is the first of the one that names fewer.
+	for _, home := range []string{FirstHome(a), FirstHome(b)} {
+		inA, openedA := Opens(a, home)
+		inB, openedB := Opens(b, home)
+		if openedA && openedB {
+			return strings.HasPrefix(inA, inB) || strings.HasPrefix(inB, inA)
+		}
 	}
-	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
+	return false
+}
+
+// Lists reports whether a certificate's prefix allows a list of the homes whose names begin with some
+// text. That list must still leave out those that the prefix does not cover: "nyc" lists no nyc2.
+func Lists(prefix, text string) bool {
+	// A space's homes end in two digits, so text that stops short of them stands for a home with zeros there.
+	if strings.HasSuffix(prefix, SpaceSeparator) && strings.HasPrefix(text, prefix) {
+		text += FirstHome(prefix)[min(len(text), len(FirstHome(prefix))):]
+	}
+	return Covers(prefix, text+"/")
 }
