@@ -90,7 +90,6 @@ func (c *Cell) brief() {
 		c.shifted = shifted
 		w.voter.Outwait(shifted)
 	}
-	c.Starved = w.voter.Starved()
 	w.voter.SetLeaderStarved(c.LeaderStarved())
 	if c.Commits() {
 		c.committingAt = c.now

@@ -8,10 +8,10 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// strain is how a leader fares. When a region returns, every leader has a backlog for its voters
+// pacing is how a leader fares. When a region returns, every leader has a backlog for its voters
 // there. Sent at full speed from machines that are already full, it starves the renewals on them.
-type strain struct {
-	lateAt, until time.Duration
+type pacing struct {
+	until time.Duration
 	// rate is the log's recent growth in bytes a second, and volume the replica's at the last tick.
 	rate, volume int
 }
@@ -24,14 +24,11 @@ type catchUp struct {
 	wanted                *wire.SnapshotRequest
 }
 
-// noteStrain runs at each tick, with the time since the last.
-func (r *Replica) noteStrain(elapsed time.Duration) {
-	s := &r.strain
-	if elapsed > TickPeriod+lateTick {
-		if s.lateAt != 0 && r.now-s.lateAt < lateAgain {
-			s.until = r.now + strainedFor
-		}
-		s.lateAt = r.now
+// notePace runs at each tick, with the time since the last.
+func (r *Replica) notePace(elapsed time.Duration) {
+	s := &r.pacing
+	if r.Strained() {
+		s.until = r.now + strainedFor
 	}
 	s.rate, s.volume = (3*s.rate+int(float64(r.volume-s.volume)/elapsed.Seconds()))/4, r.volume
 }
@@ -43,14 +40,14 @@ func (r *Replica) planCatchUp(quorate bool) {
 		if !lags || !r.hears(p) || p.keptUpAt == 0 {
 			p.keptUpAt = r.now
 		}
-		p.paced = lags && quorate && r.now < r.strain.until && r.now-p.keptUpAt < pacedFor
+		p.paced = lags && quorate && r.now < r.pacing.until && r.now-p.keptUpAt < pacedFor
 	}
 }
 
 func (r *Replica) paces(p *peer) bool { return p.paced && r.role == raft.StateLeader }
 
 func (r *Replica) spendPace(p *peer, bytes int) {
-	p.nextPieceAt = r.now + min(time.Duration(bytes)*time.Second/time.Duration(r.strain.rate+r.strain.rate/4+catchUpRate), maxPause)
+	p.nextPieceAt = r.now + min(time.Duration(bytes)*time.Second/time.Duration(r.pacing.rate+r.pacing.rate/4+catchUpRate), maxPause)
 }
 
 // sendPaced sends a paced peer what is due, and returns when the rest will be.

@@ -36,7 +36,7 @@ type member struct {
 
 	calls, messages []func()
 	roused          bool
-	armed           time.Duration
+	armed, dueAt    time.Duration
 	impatience      int
 	// checked is the last applied entry that the ledger has seen.
 	checked uint64
@@ -51,7 +51,7 @@ func (s *site) startMember(number int) {
 	if s.images[number] == nil {
 		s.images[number] = newImage()
 	}
-	m := &member{site: s, cell: number}
+	m := &member{site: s, cell: number, dueAt: s.clock()}
 	m.disk = &disk{image: s.images[number], member: m}
 	err := m.open(replica.Config{
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
@@ -126,11 +126,16 @@ func (m *member) step() {
 	s, calls, messages := m.site, m.calls, m.messages
 	m.roused, m.calls, m.messages = false, nil, nil
 	now := s.clock()
+	if now >= m.dueAt {
+		s.gauge.Woke(m.dueAt, now)
+	}
+	m.core.SetStrain(s.gauge.Read(now))
 	m.driver.SetTime(now)
 	for _, call := range append(calls, messages...) {
 		call()
 	}
 	next := m.driver.Advance()
+	m.dueAt = max(next, now)
 	m.ledger().catchUp(m)
 	voters, index := m.core.Voters()
 	s.roster.Learn(cellID(m.cell), voters, index)

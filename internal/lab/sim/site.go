@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
@@ -43,6 +44,7 @@ type site struct {
 	renewals *liveness.Node
 	armed    time.Duration
 	router   *router
+	gauge    strain.Gauge
 	// warmed counts the calls of Warm.
 	warmed int
 	// replies holds what to do with the answer to each request that has gone round the router.
@@ -90,7 +92,7 @@ func (s *site) start() {
 	// A node's clock starts at zero with its process.
 	s.up, s.replies, s.armed = true, map[uint64]func(*wire.Reply){}, liveness.Never
 	s.offset -= s.clock()
-	s.router = s.newRouter()
+	s.router, s.gauge = s.newRouter(), strain.Gauge{}
 	// Every other region has collectors, as if it were large.
 	layout := &relays.Layout{RelayCount: 1, CollectorCount: s.region % 2}
 	for _, candidate := range slices.Backward(s.w.region(s.region)) {

@@ -22,9 +22,6 @@ const (
 	// A process that uses more than this share of one core is busy, and stays wide for this long.
 	busyShare = 0.4
 	wideFor   = 3 * time.Second
-	// So is one that others wait for, and whose goroutines wait this long for their turn. On a busy machine it
-	// cannot get that share. If all took more threads then, none would gain, and the machine would be busier still.
-	starvedAfter = 100 * time.Millisecond
 )
 
 var (
@@ -60,7 +57,9 @@ func govern(ctx context.Context, awaited func() bool) {
 			timer.Reset(sleep.ToBeat(period))
 			before, beforeAt := used, usedAt
 			used, usedAt = processorTime(), time.Now()
-			if awaited() && usedAt.Sub(due) > starvedAfter || float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
+			Woke(usedAt.Sub(due))
+			// A starved process cannot get that share. If all such took more threads, none would gain, so only those do that others wait for.
+			if awaited() && Strain().Starved || float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
 				Widen()
 			} else if usedAt.After(wideUntil) {
 				runtime.GOMAXPROCS(1)

@@ -1,0 +1,50 @@
+package strain
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// process has timers that are due every 100 ms.
+type process struct {
+	Gauge
+	now    time.Duration
+	timers int
+}
+
+func (p *process) run(length, late time.Duration) Reading {
+	for until := p.now + length; p.now < until; {
+		due := p.now + 100*time.Millisecond
+		p.now = due + late
+		for range p.timers {
+			p.Woke(due, p.now)
+			p.now += time.Millisecond
+		}
+	}
+	return p.Read(p.now)
+}
+
+func TestOnePauseIsNoOverloadHoweverManyTimersItHoldsUp(t *testing.T) {
+	for _, pause := range []time.Duration{200 * time.Millisecond, time.Second, time.Minute} {
+		p := &process{timers: 10}
+		p.run(time.Second, time.Millisecond)
+		require.False(t, p.run(time.Millisecond, pause).Strained(), pause)
+	}
+}
+
+func TestALittleLatenessStrainsAndMoreStarves(t *testing.T) {
+	p := &process{timers: 3}
+	require.False(t, p.run(time.Minute, 10*time.Millisecond).Strained())
+	reading := p.run(time.Minute, 35*time.Millisecond)
+	require.True(t, reading.Strained())
+	require.False(t, reading.Starved)
+	require.True(t, p.run(time.Second, 200*time.Millisecond).Starved)
+}
+
+func TestOverloadEndsWhenItsCauseDoes(t *testing.T) {
+	p := &process{timers: 1}
+	require.True(t, p.run(time.Minute, time.Second).Starved)
+	require.False(t, p.run(recoveredAfter, 0).Strained())
+}
