@@ -4,10 +4,12 @@
 import argparse
 import os
 import queue
+import random
 import runpy
 import subprocess
 import sys
 import tempfile
+import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,6 +21,8 @@ CASE_SECONDS = 420
 PASSED, FAILED, NO_VERDICT = 0, 1, 2
 # A set-up that failed says nothing about the product. It is tried again, with its cores to itself.
 CASES_PER_LANE = (2, 1, 1)
+# Each commit is checked by all of this area, the known issues, and so many of the other cases.
+MAIN_AREA, SHARE = "failover", 40
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
 
@@ -36,6 +40,14 @@ def known_issues() -> list[str]:
 def every_case() -> list[str]:
     files = (path for path in HERE.glob("*/*") if path.is_file() and os.access(path, os.X_OK))
     return sorted(str(path.relative_to(HERE)) for path in files if path.parent.name != "lib")
+
+
+def share_of(commit: str, cases: list[str], known: list[str]) -> list[str]:
+    """Choose the cases that check a commit. The same commit always gets the same."""
+    name = subprocess.run(["git", "rev-parse", commit], cwd=HERE, check=True, stdout=subprocess.PIPE).stdout
+    always = [case for case in cases if case in known or case.partition("/")[0] == MAIN_AREA]
+    others = [case for case in cases if case not in always]
+    return always + sorted(random.Random(name).sample(others, min(SHARE, len(others))))
 
 
 def play(argv: list[str]) -> None:
@@ -57,6 +69,7 @@ def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, 
 
     def run(case: str) -> Result:
         lane = lanes.get()
+        began = time.monotonic()
         command = ["timeout", "-s", "KILL", str(CASE_SECONDS), "taskset", "-c", lane]
         command += ["unshare", "-nmpf", "--mount-proc", "--kill-child", "sh", "-c", ISOLATED, "-"]
         command += [sys.executable, __file__, "--play", str(HERE / case), *arguments]
@@ -75,7 +88,8 @@ def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, 
         lanes.put(lane)
         code = done.returncode if done.returncode in (PASSED, FAILED) else NO_VERDICT
         figure = done.stdout.strip().rpartition("\n")[2]
-        print(f"{('passes', 'fails', 'no verdict')[code]:10} {case}: {figure[:200]}", flush=True)
+        verdict = ("passes", "fails", "no verdict")[code]
+        print(f"{verdict:10} {time.monotonic() - began:3.0f} s  {case}: {figure[:200]}", flush=True)
         return Result(code, done.stdout)
 
     with ThreadPoolExecutor(lanes.qsize()) as pool:
@@ -99,6 +113,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="cases, as AREA/NAME, or areas; by default all")
     parser.add_argument("--known-issues", action="store_true", help="only those that are expected to fail")
+    parser.add_argument("--share-of", metavar="COMMIT", help="only those that CI runs for this commit")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
     args = parser.parse_args()
     cases, known = every_case(), known_issues()
@@ -109,6 +124,8 @@ def main() -> int:
         cases = [case for case in cases if case in args.names or case.partition("/")[0] in args.names]
     if args.known_issues:
         cases = [case for case in cases if case in known]
+    if args.share_of:
+        cases = share_of(args.share_of, cases, known)
 
     results: dict[str, Result] = {}
     with tempfile.TemporaryDirectory() as folder:
