@@ -138,12 +138,19 @@ func workloadFlags(flags *pflag.FlagSet, w *load.Workload) {
 	flags.Float64Var(&w.Creates, "creates", w.Creates, "new records a second")
 	flags.Float64Var(&w.Deletes, "deletes", w.Deletes, "records deleted and created again a second")
 	flags.Float64Var(&w.Handoffs, "handoffs", w.Handoffs, "handoffs a second")
+	flags.Float64Var(&w.Churn, "churn", 0, "subscribers a second that get a record, and delete it after 5 s on average")
+	flags.IntVar(&w.Storm, "storm", 0, "records that each surviving site creates at once, 2 s after a fault")
+	flags.IntVar(&w.Controllers, "controllers", 0, "controllers at each site (default 1)")
+	flags.IntVar(&w.Pools, "pools", 0, "pools among which a site's controllers are dealt (default: up to 5)")
+	flags.Float64Var(&w.Scattered, "scattered", 0, "the `share` of records that start at any site of their region or its two nearest")
+	flags.BoolVar(&w.Failback, "failback", false, "have controllers take their records back when they return")
+	flags.BoolVar(&w.ColdStart, "cold-start", false, "start all nodes and controllers at once")
 	flags.IntVar(&w.Hosts, "hosts", w.Hosts, "hosts in the fleet, each reporting every second")
 	flags.Float64Var(&w.Queries, "queries", w.Queries, "searches a second")
 	flags.IntVar(&w.ValueBytes, "value-bytes", w.ValueBytes, "the size of a value")
 	flags.IntVar(&w.MaxValueBytes, "max-value-bytes", 0, "vary values from --value-bytes up to this size")
 	flags.DurationVar(&w.TTL, "ttl", w.TTL, "the sessions' TTL (default: the library's)")
-	flags.IntVar(&w.Capacity, "capacity", 0, "records that each controller may inherit (default: ten sites' worth)")
+	flags.IntVar(&w.Capacity, "capacity", 0, "records that each controller may inherit (default: ten controllers' worth)")
 }
 
 func progressTo(command *cobra.Command) func(string, ...any) {

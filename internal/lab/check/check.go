@@ -29,7 +29,10 @@ type Run struct {
 	Faults []Fault      `json:"faults"`
 	// ClockError bounds the difference between the clocks of any two recording machines.
 	ClockError time.Duration `json:"clock_error"`
-	// QuorumRoundTrips holds, for each controller, the least that a write in its home can take.
+	// Sites, unless zero, puts each controller at the site whose number is the remainder of its own by
+	// this. Otherwise each is a site. Faults and figures name sites.
+	Sites int32 `json:"sites,omitempty"`
+	// QuorumRoundTrips holds, for each site, the least that a write in its home can take.
 	QuorumRoundTrips []time.Duration `json:"-"`
 }
 
@@ -39,14 +42,22 @@ type Fault struct {
 	Name   string       `json:"name"`
 	At     history.Time `json:"at"`
 	Healed history.Time `json:"healed"`
-	// Silenced controllers cannot reach a majority while others can: their records must move.
+	// The controllers of Silenced sites cannot reach a majority while others can: their records must move.
 	Silenced []int32 `json:"silenced,omitempty"`
-	// Excused controllers may lose leases, and need not.
+	// Those of Excused sites may lose leases, and need not.
 	Excused []int32 `json:"excused,omitempty"`
 	// Stalled is how long cells then waited for an operator. Promise 3 needs a majority, so that time does not count.
 	Stalled time.Duration `json:"stalled,omitempty"`
 	// NoMajority says that no cell has a majority, so nothing may succeed.
 	NoMajority bool `json:"no_majority,omitempty"`
+}
+
+// siteOf is where the operation's controller runs.
+func (r *Run) siteOf(op *history.Op) int32 {
+	if r.Sites == 0 {
+		return op.Controller
+	}
+	return op.Controller % r.Sites
 }
 
 // CalmUntil is when the first fault began.
@@ -109,10 +120,10 @@ type indexedFault struct {
 	silenced, excused map[int32]bool
 }
 
-func setOf(controllers []int32) map[int32]bool {
-	set := make(map[int32]bool, len(controllers))
-	for _, controller := range controllers {
-		set[controller] = true
+func setOf(sites []int32) map[int32]bool {
+	set := make(map[int32]bool, len(sites))
+	for _, site := range sites {
+		set[site] = true
 	}
 	return set
 }

@@ -30,7 +30,7 @@ const excuseAfterHealing = 5 * time.Second
 
 func (r *record) excused(grant, end *history.Op) bool {
 	for _, fault := range r.faults {
-		named := fault.silenced[grant.Controller] || fault.excused[grant.Controller]
+		named := fault.silenced[r.run.siteOf(grant)] || fault.excused[r.run.siteOf(grant)]
 		during := !r.before(end.End, fault.At) && !r.before(fault.Healed.Add(Deadline), end.End)
 		if named && during && grant.End < fault.Healed.Add(excuseAfterHealing) {
 			return true
@@ -43,12 +43,12 @@ func (r *record) excused(grant, end *history.Op) bool {
 func (r *record) measureFailovers() {
 	for _, fault := range r.faults {
 		owner := r.ownerAt(fault.At)
-		if owner < 0 || !fault.silenced[r.leases[owner].grant.Controller] {
+		if owner < 0 || !fault.silenced[r.run.siteOf(r.leases[owner].grant)] {
 			continue
 		}
 		var grant, write *history.Op
 		for _, later := range r.leases[owner+1:] {
-			if !fault.silenced[later.grant.Controller] {
+			if !fault.silenced[r.run.siteOf(later.grant)] {
 				grant, write = firstEnded(grant, later.grant), firstEnded(write, later.firstWrite)
 			}
 		}
@@ -65,12 +65,23 @@ func (r *record) measureFailovers() {
 		r.summary.WriteGap.Add(since(fault.At, write))
 		if grant != nil {
 			r.summary.RecordsMoved++
-			r.summary.addTransfer(r.leases[owner].grant.Controller, grant.Controller, Transfer{1, since(fault.At, grant), since(fault.At, write)})
+			r.summary.addTransfer(r.run.siteOf(r.leases[owner].grant), r.run.siteOf(grant), Transfer{1, since(fault.At, grant), since(fault.At, write)})
 			r.summary.slice(grant.End).Granted++
 		}
 		if write != nil {
 			r.summary.FirstWrite.Add(write.End.Sub(write.Start))
 			r.summary.slice(write.End).Recovered++
+		}
+		r.measureFailback(owner, fault.Healed)
+	}
+}
+
+// measureFailback times a lost record's return to its owner, if it did return.
+func (r *record) measureFailback(owner int, healed history.Time) {
+	for _, later := range r.leases[owner+1:] {
+		if later.grant.Controller == r.leases[owner].grant.Controller && later.firstWrite != nil && later.firstWrite.End > healed {
+			r.summary.Failback.Add(since(healed, later.firstWrite))
+			return
 		}
 	}
 }
@@ -142,6 +153,9 @@ func (r *record) measureTraffic() {
 		if op.Kind == history.Doubt && op.End >= r.run.Start && !r.silenced(op) {
 			r.summary.Doubts++
 		}
+		if op.Is(history.Storm) {
+			r.measureStorm(op)
+		}
 		if !op.Is(history.Steady) {
 			continue
 		}
@@ -167,6 +181,15 @@ func (r *record) measureTraffic() {
 	}
 }
 
+// measureStorm times a create until its first write. One that failed takes for ever.
+func (r *record) measureStorm(create *history.Op) {
+	var write *history.Op
+	if held := r.lease(create.Fence); held != nil {
+		write = held.firstWrite
+	}
+	r.summary.Storm.Add(since(create.Due, write))
+}
+
 // calmMargin keeps the operations that the first fault caught in flight out of the calm's latency.
 const calmMargin = 500 * time.Millisecond
 
@@ -189,8 +212,8 @@ func (r *record) measureCalm(op *history.Op) {
 		return
 	}
 	s.CalmWrites.Add(latency)
-	if int(op.Controller) < len(r.run.QuorumRoundTrips) {
-		s.OverQuorum.Add(latency - r.run.QuorumRoundTrips[op.Controller])
+	if int(r.run.siteOf(op)) < len(r.run.QuorumRoundTrips) {
+		s.OverQuorum.Add(latency - r.run.QuorumRoundTrips[r.run.siteOf(op)])
 	}
 }
 
@@ -202,7 +225,7 @@ func (r *record) fenceAt(t history.Time) uint64 {
 	}
 	grant := r.leases[owner].grant
 	for _, fault := range r.faults {
-		if fault.silenced[grant.Controller] {
+		if fault.silenced[r.run.siteOf(grant)] {
 			return 0
 		}
 	}
@@ -212,7 +235,7 @@ func (r *record) fenceAt(t history.Time) uint64 {
 // silenced reports whether a fault silenced the operation's controller before the operation ended.
 func (r *record) silenced(op *history.Op) bool {
 	for _, fault := range r.faults {
-		if fault.silenced[op.Controller] && !r.before(op.End, fault.At) {
+		if fault.silenced[r.run.siteOf(op)] && !r.before(op.End, fault.At) {
 			return true
 		}
 	}

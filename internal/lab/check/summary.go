@@ -59,7 +59,11 @@ type Summary struct {
 	WriteGap   tally.Durations `json:"write_gap"`
 	FirstWrite tally.Durations `json:"first_write"`
 	HandoffGap tally.Durations `json:"handoff_gap"`
-	// Transfers has the same records by their old owner, and then by their heir.
+	// Failback runs from a fault's end until a record that it moved is written by its former owner.
+	Failback tally.Durations `json:"failback"`
+	// Storm runs from when a storm's creates were due until each is written.
+	Storm tally.Durations `json:"storm"`
+	// Transfers has the moved records by the site of their old owner, and then by that of their heir.
 	Transfers map[int32]map[int32]Transfer `json:"transfers"`
 	// CalmAcknowledged counts the writes acknowledged before the first fault.
 	CalmAcknowledged int64 `json:"calm_acknowledged"`
@@ -162,6 +166,8 @@ func (s *Summary) Merge(other *Summary) {
 	s.WriteGap.Merge(other.WriteGap)
 	s.FirstWrite.Merge(other.FirstWrite)
 	s.HandoffGap.Merge(other.HandoffGap)
+	s.Failback.Merge(other.Failback)
+	s.Storm.Merge(other.Storm)
 	s.CalmWrites.Merge(other.CalmWrites)
 	s.OverQuorum.Merge(other.OverQuorum)
 	s.Stall.Merge(other.Stall)

@@ -18,8 +18,10 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/confine"
 	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/testdisk"
 )
 
@@ -56,6 +58,25 @@ func TestDrills(t *testing.T) {
 			t.Logf("\n%s", &text)
 		})
 	}
+}
+
+func TestAFleetWithManyControllersFailsOverAndBack(t *testing.T) {
+	if !*all {
+		t.Skip("needs -drills.all")
+	}
+	t.Parallel()
+	o := Defaults()
+	o.Binary, o.Progress, o.Calm = launchtest.Binary(t), t.Logf, time.Second
+	o.Workload = load.Workload{
+		Records: 900, Writes: 150, ValueBytes: 64, Controllers: 4, Pools: 2, Scattered: 0.5, Churn: 10, Storm: 20, Failback: true, ColdStart: true,
+	}
+	result, err := Run(t.Context(), regionScenarios[0], o)
+	require.NoError(t, err)
+	require.True(t, result.Passed, "%v", result.Rows())
+	require.InDelta(t, 300, result.RecordsMoved, 100)
+	require.InDelta(t, 300, result.Failback.Count, 100)
+	require.EqualValues(t, 6*20, result.Storm.Count)
+	require.Less(t, result.Storm.Max, millis(check.Deadline))
 }
 
 func TestAnInterruptedDrillLeavesNothing(t *testing.T) {

@@ -134,6 +134,9 @@ func (m *member) startNodes(ctx context.Context, order nodesOrder) (_ none, err 
 	if err := m.cluster.Start(); err != nil {
 		return none{}, err
 	}
+	if plan.Workload.ColdStart {
+		return none{}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, m.StepLimit)
 	defer cancel()
 	return none{}, m.cluster.WaitReady(ctx)

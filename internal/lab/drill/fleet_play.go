@@ -61,6 +61,9 @@ func (m *member) play(ctx context.Context, p programme) (report played, err erro
 			})
 		}
 	}
+	if !m.victim() && m.machine.Workload.Storm > 0 && sleepUntil(ctx, p.Fault.Add(stormAfter)) {
+		m.load.signal(stormSignal)
+	}
 	if m.victim() && sleepUntil(ctx, p.Fault) {
 		report.Began = history.Now()
 		err = m.strike()

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,6 +43,24 @@ func newLayout(fleet *topology.Topology) *layout {
 		}
 	}
 	return l
+}
+
+// loadAt is the part of a load that runs at some sites. A region's neighbours are the two nearest.
+func (l *layout) loadAt(set sites, workload load.Workload) load.Config {
+	neighbours := map[string][]string{}
+	for _, region := range l.topology.Regions {
+		var others []string
+		for _, other := range l.topology.Regions {
+			if other.Name != region.Name {
+				others = append(others, other.Name)
+			}
+		}
+		slices.SortStableFunc(others, func(a, b string) int {
+			return cmp.Compare(l.topology.RoundTrip(region.Name, a), l.topology.RoundTrip(region.Name, b))
+		})
+		neighbours[region.Name] = others[:2]
+	}
+	return load.Config{Workload: workload, Fleet: l.fleet, Neighbours: neighbours, Sites: set}
 }
 
 func (l *layout) where(match func(load.Site) bool) (found sites) {

@@ -81,7 +81,7 @@ func (m Machine) RunLoad(ctx context.Context, when func(context.Context, load.Mo
 		return err
 	}
 	assignment := Assignment{
-		Config:  load.Config{Workload: m.Workload, Fleet: m.fleet, Controllers: controllers},
+		Config:  m.loadAt(controllers, m.Workload),
 		History: filepath.Join(m.Dir, historyFile),
 	}
 	if _, err := os.Stat(assignment.History); err == nil {

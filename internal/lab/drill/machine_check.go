@@ -65,6 +65,7 @@ func (m Machine) Check(ctx context.Context, run check.Run, checkers []string) (*
 	}
 	ops = takeRounds(searched, ops)
 	m.Progress("checking %d operations", len(ops))
+	run.Sites = int32(len(m.fleet))
 	run.QuorumRoundTrips = m.quorumRoundTrips()
 	share.Summary = check.Check(run, ops)
 	if m.Workload.Searches() {

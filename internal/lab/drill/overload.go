@@ -43,7 +43,7 @@ func (d *Drill) startGreedy(at, home int32, workload load.Workload) *worker {
 	site.Controller, site.Home = fmt.Sprint("greedy", len(d.processes)), d.fleet[home].Name
 	workload.TTL = greedyTTL
 	d.Progress("a greedy program at %s acquires %d records of %d bytes in the home %s", site.Name, workload.Records, workload.ValueBytes, site.Home)
-	w, err := d.startWorker(d.cluster.Sites[at].RegionIndex, site.Controller, load.Config{Workload: workload, Fleet: []load.Site{site}, Controllers: []int32{0}})
+	w, err := d.startWorker(d.cluster.Sites[at].RegionIndex, site.Controller, load.Config{Workload: workload, Fleet: []load.Site{site}, Sites: []int32{0}})
 	if d.must(err); err == nil {
 		setNiceness(w.cmd.Process.Pid, 0)
 		d.expect(d.step(load.SetUp, []*worker{w}))
@@ -113,6 +113,10 @@ func (d *Drill) judgeOverload(summary *check.Summary, ops []history.Op) error {
 	}
 	if len(d.spells) == 0 {
 		return nil
+	}
+	// Spells name sites, so a site's controllers count as one.
+	for i := range ops {
+		ops[i].Controller %= d.run.Sites
 	}
 	d.result.Overload = measureSpells(d.run, d.spells, ops, greedy)
 	d.result.Problems = append(d.result.Problems, d.result.Overload.problems(d.Targets)...)

@@ -46,6 +46,8 @@ type Result struct {
 	Breakdown       []Stage                 `json:"breakdown,omitempty"`
 	Stall           tally.Spread            `json:"stall_ms"`
 	HandoffGap      tally.Spread            `json:"handoff_gap_ms"`
+	Failback        tally.Spread            `json:"failback_ms"`
+	Storm           tally.Spread            `json:"storm_ms"`
 	AcquiresRefused tally.Spread            `json:"acquire_refusal_ms"`
 	Write           tally.Spread            `json:"write_ms"`
 	OverQuorum      tally.Spread            `json:"write_over_quorum_ms"`
@@ -78,6 +80,7 @@ func (r *Result) fill(s *check.Summary, fleet *layout, workload load.Workload) {
 	r.Violations, r.FalseFailovers, r.Broken, r.Evidence = r.Violations+s.ViolationCount(), s.FalseFailovers, s.Violations, s.Examples
 	r.GrantGap, r.WriteGap, r.FirstWrite = s.GrantGap.Spread(), s.WriteGap.Spread(), s.FirstWrite.Spread()
 	r.Stall, r.HandoffGap, r.AcquiresRefused = s.Stall.Spread(), s.HandoffGap.Spread(), s.AcquiresRefused.Spread()
+	r.Failback, r.Storm = s.Failback.Spread(), s.Storm.Spread()
 	r.Write, r.OverQuorum = s.CalmWrites.Spread(), s.OverQuorum.Spread()
 	r.WritesFailed, r.Doubts, r.OldFences = s.WritesFailed, s.Doubts, s.Probes
 	r.Others = map[string]tally.Spread{}
@@ -120,6 +123,8 @@ func (r *Result) Rows() (rows []Row) {
 		add(stage.At.Count > 0 && stage.Floor > 0, "  "+stage.Name, "%v (floor %v)", stage.At, stage.Floor)
 	}
 	spread("Stall of other records", r.Stall)
+	spread("Storm of creates", r.Storm)
+	spread("Failback after the return", r.Failback)
 	spread("Handoff gap", r.HandoffGap)
 	spread("Acquires refused after", r.AcquiresRefused)
 	add(r.FiveVotersSeconds > 0, "Five voters again", "%v s", r.FiveVotersSeconds)

@@ -54,7 +54,7 @@ var burstScenarios = []Scenario{
 		fault.awaitFailover()
 		d.sleep(rebootAfter - fault.age())
 		d.rebootNodes(pair)
-		heirs := d.workersOf(d.region(1))[0].Controllers
+		heirs := d.workersOf(d.region(1))[0].Sites
 		second := d.begin(check.Fault{Name: "some heirs freeze", Silenced: slices.Concat(d.region(0), heirs)})
 		fault.followWith(second, heirs, func() {})
 		restore()
@@ -141,7 +141,7 @@ func (d *Drill) loseFirstHeirs(harm func()) {
 	if first < 0 {
 		d.expect(errors.New("nobody inherited a record"))
 	} else {
-		heirs := fault.survivors[first].Controllers
+		heirs := fault.survivors[first].Sites
 		second := d.begin(check.Fault{Name: "the first heirs die", Silenced: slices.Concat(d.region(0), heirs)})
 		fault.followWith(second, heirs, harm)
 	}

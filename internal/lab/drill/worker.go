@@ -19,7 +19,7 @@ import (
 	"example.com/kestrel/internal/node/threads"
 )
 
-// sitesPerWorker keeps each load process's pauses and queues short.
+// sitesPerWorker keeps each load process's pauses and queues short. It has fewer if they have several controllers.
 const sitesPerWorker = 50
 
 // Assignment is the part of the load that one process runs.
@@ -55,6 +55,7 @@ func (a Assignment) run(drive func(*load.Load) error) error {
 		return err
 	}
 	defer controllers.Close()
+	defer stormOnSignal(controllers)()
 	return drive(controllers)
 }
 
@@ -85,12 +86,12 @@ func (d *Drill) startWorkers(victims sites) error {
 	for region := range d.Regions {
 		local := d.region(region)
 		others := without(local, victims)
-		groups := slices.Collect(slices.Chunk(others, max(1, min(sitesPerWorker, (len(others)+1)/2))))
+		groups := slices.Collect(slices.Chunk(others, max(1, min(sitesPerWorker/max(d.Workload.Controllers, 1), (len(others)+1)/2))))
 		if apart := without(local, others); len(apart) > 0 {
 			groups = append(groups, apart)
 		}
 		for _, group := range groups {
-			w, err := d.startWorker(region, "load-"+d.siteName(group), load.Config{Workload: d.Workload, Fleet: d.fleet, Controllers: group})
+			w, err := d.startWorker(region, "load-"+d.siteName(group), d.loadAt(group, d.Workload))
 			if err != nil {
 				return fmt.Errorf("start a load process: %w", err)
 			}
@@ -158,7 +159,7 @@ func (w *worker) signal(signal syscall.Signal) { _ = w.cmd.Process.Signal(signal
 // workersOf finds the load processes that run any of the controllers.
 func (d *Drill) workersOf(controllers sites) []*worker {
 	return slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool {
-		return !slices.ContainsFunc(w.Controllers, func(site int32) bool { return slices.Contains(controllers, site) })
+		return !slices.ContainsFunc(w.Sites, func(site int32) bool { return slices.Contains(controllers, site) })
 	})
 }
 
@@ -197,6 +198,7 @@ func status(workers []*worker) (total load.Status) {
 		total.Written += s.Written
 		total.Doubted += s.Doubted
 		total.Inherited += s.Inherited
+		total.Returned += s.Returned
 		total.Writes += s.Writes
 		total.WritesFailed += s.WritesFailed
 	}

@@ -113,6 +113,8 @@ const (
 	Probe
 	// Final marks the read of a record after all faults and traffic have ended.
 	Final
+	// Storm marks one of many creates that were all due at once.
+	Storm
 )
 
 // Nobody is the controller that a read of an unowned record names.
@@ -142,7 +144,7 @@ func (o *Op) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%v %v controller=%d fence=%d sequence=%d version=%d value=%x [%v, %v]",
 		o.Kind, o.Outcome, o.Controller, o.Fence, o.Sequence, o.Version, o.Value, o.Start, o.End)
-	for bit, name := range []string{"believed", "pushed", "steady", "probe", "final"} {
+	for bit, name := range []string{"believed", "pushed", "steady", "probe", "final", "storm"} {
 		if o.Is(1 << bit) {
 			text.WriteString(" " + name)
 		}

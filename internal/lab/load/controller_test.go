@@ -14,7 +14,7 @@ import (
 
 // The checker would take a second entry for a fence that was granted twice.
 func TestAcquiringAnInheritedRecordRecordsOneGrant(t *testing.T) {
-	config := Config{Workload: Workload{Records: 2, Writes: 1, ValueBytes: 32, TTL: 10 * time.Second}, Controllers: []int32{0, 1}}
+	config := Config{Workload: Workload{Records: 2, Writes: 1, ValueBytes: 32, TTL: 10 * time.Second}, Sites: []int32{0, 1}}
 	for _, site := range launchtest.Start(t, launch.Spec{Sites: []int{2}}).Sites {
 		config.Fleet = append(config.Fleet, Site{Name: site.Name, Region: site.Region, Addr: site.Addr, Weight: 1})
 	}
@@ -25,11 +25,11 @@ func TestAcquiringAnInheritedRecordRecordsOneGrant(t *testing.T) {
 	require.NoError(t, l.SetUp(t.Context()))
 
 	record := l.keys.created(0, 0)
-	given, err := l.controllers[0].acquire(t.Context(), record, 0)
+	given, err := l.controllers[0].acquire(t.Context(), record, 0, 0)
 	require.NoError(t, err)
-	require.NoError(t, given.Handoff(t.Context(), ownerName(config.Fleet[1])))
+	require.NoError(t, given.Handoff(t.Context(), l.keys.owner(1)))
 	<-l.news
-	inherited, err := l.controllers[1].acquire(t.Context(), record, 0)
+	inherited, err := l.controllers[1].acquire(t.Context(), record, 0, 0)
 	require.NoError(t, err)
 	require.NoError(t, l.obey(t.Context(), Order{Step: Finish}))
 

@@ -101,7 +101,7 @@ func (l *lease) ask(ctx context.Context, kind FloodKind) error {
 	case Reads:
 		return c.read(context.Background(), l.record, 0)
 	case Creates:
-		created, err := c.create(0)
+		created, err := c.create(0, 0)
 		if err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (l *lease) ask(ctx context.Context, kind FloodKind) error {
 	case Scans:
 		return consume(c.client.List(ctx, client.Filter{Prefix: prefix, Owner: "nobody"}))
 	case Watches:
-		return consume(c.client.Watch(ctx, c.load.Fleet[c.id].home()+"/", client.Now))
+		return consume(c.client.Watch(ctx, c.load.keys.home(c.id)+"/", client.Now))
 	default:
 		return fmt.Errorf("no such flood: %q", kind)
 	}

@@ -1,7 +1,7 @@
 // Package load runs a drill's controllers and records all that they ask and are told. It uses
 // only the public client library.
 //
-// Each site has one controller, and all are in one pool. A controller acquires its site's records,
+// Each site has as many controllers as any other, in the same pools. A controller acquires its records,
 // writes each record that it is granted at once, and from then on writes it on the record's own
 // schedule, whether or not earlier writes have been answered.
 package load
@@ -27,7 +27,7 @@ import (
 const (
 	// inFlight bounds a process's requests outside the steady traffic.
 	inFlight = 512
-	// A process starts so many controllers at once, each with so many requests in flight. A start
+	// A process starts so many sites' worth of controllers at once, each with so many requests in flight. A start
 	// costs a node dozens of handshakes, and nodes that share a machine cannot all afford them at once.
 	startingAtOnce, startingWidth = 3, 256
 	retryPause                    = 100 * time.Millisecond
@@ -38,8 +38,10 @@ const (
 type Config struct {
 	Workload Workload `json:"workload"`
 	Fleet    []Site   `json:"fleet"`
-	// Controllers are the sites of this process, as indexes into Fleet.
-	Controllers []int32 `json:"controllers"`
+	// Neighbours names, for each region, the others over which its records may be scattered.
+	Neighbours map[string][]string `json:"neighbours"`
+	// Sites are those of this process, as indexes into Fleet.
+	Sites []int32 `json:"sites"`
 }
 
 // Load is the controllers of one process.
@@ -53,8 +55,8 @@ type Load struct {
 	schedule schedule
 
 	// busy counts operations that have begun and are not yet in the history.
-	busy                                      atomic.Int64
-	written, doubted, inherited, acked, fails atomic.Int64
+	busy                                                atomic.Int64
+	written, doubted, inherited, returned, acked, fails atomic.Int64
 	// news is signalled when a record is inherited.
 	news chan struct{}
 
@@ -70,7 +72,9 @@ type Status struct {
 	Written int64 `json:"written"`
 	Doubted int64 `json:"doubted"`
 	// The rest are totals since the start.
-	Inherited    int64 `json:"inherited"`
+	Inherited int64 `json:"inherited"`
+	// Returned counts the inherited records that came to the controller which had them at the start.
+	Returned     int64 `json:"returned"`
 	Writes       int64 `json:"writes"`
 	WritesFailed int64 `json:"writes_failed"`
 }
@@ -84,38 +88,53 @@ func New(config Config, out io.Writer, options ...client.Option) (*Load, error) 
 		Config: config, keys: newKeyspace(config.Workload, config.Fleet), history: history.NewWriter(out),
 		owners: map[string]int32{"": history.Nobody}, news: make(chan struct{}, 1), stopTraffic: func() {},
 	}
-	for id, site := range config.Fleet {
-		l.owners[ownerName(site)] = int32(id)
+	for id := range l.keys.count() {
+		l.owners[l.keys.owner(id)] = id
 	}
-	for _, id := range config.Controllers {
-		addrs := []string{config.Fleet[id].Addr}
-		if config.Workload.SpareNode {
-			addrs = append(addrs, l.neighbour(id).Addr)
+	byID := map[int32]*controller{}
+	for rank := range l.keys.perSite {
+		for _, site := range config.Sites {
+			addrs := []string{config.Fleet[site].Addr}
+			if config.Workload.SpareNode {
+				addrs = append(addrs, config.Fleet[l.neighbour(site)].Addr)
+			}
+			connection, err := client.Dial(addrs, options...)
+			if err != nil {
+				return nil, err
+			}
+			c := &controller{load: l, id: l.keys.at(site, rank), client: connection, leases: map[*client.Lease]*lease{}}
+			l.controllers = append(l.controllers, c)
+			byID[c.id] = c
 		}
-		connection, err := client.Dial(addrs, options...)
-		if err != nil {
-			return nil, err
-		}
-		l.controllers = append(l.controllers, &controller{load: l, id: id, client: connection, leases: map[*client.Lease]*lease{}})
 	}
+	newScatter(l.keys, config.Workload.Scattered, config.Neighbours).deal(byID)
 	return l, nil
 }
 
 // neighbour is the next site of the same region.
-func (l *Load) neighbour(id int32) Site {
-	others := slices.Concat(l.Fleet[id+1:], l.Fleet[:id+1])
-	return others[slices.IndexFunc(others, func(site Site) bool { return site.Region == l.Fleet[id].Region })]
+func (l *Load) neighbour(site int32) int32 {
+	next := site
+	for {
+		next = (next + 1) % int32(len(l.Fleet))
+		if l.Fleet[next].Region == l.Fleet[site].Region {
+			return next
+		}
+	}
 }
 
 // Status may be called at any time.
 func (l *Load) Status() Status {
-	return Status{l.written.Load(), l.doubted.Load(), l.inherited.Load(), l.acked.Load(), l.fails.Load()}
+	return Status{l.written.Load(), l.doubted.Load(), l.inherited.Load(), l.returned.Load(), l.acked.Load(), l.fails.Load()}
 }
 
-// SetUp returns once each controller holds its site's records, has written them and stands by. A
+// SetUp returns once each controller holds its records, has written them and stands by. A
 // record that went to another owner meanwhile, as after a false failover, fails it only at the end.
 func (l *Load) SetUp(ctx context.Context) error {
-	turns := make(chan struct{}, startingAtOnce)
+	atOnce := startingAtOnce * int(l.keys.perSite)
+	if l.Workload.ColdStart {
+		atOnce = len(l.controllers)
+	}
+	turns := make(chan struct{}, atOnce)
 	var taken atomic.Int64
 	err := l.each(ctx, func(ctx context.Context, c *controller) error {
 		turns <- struct{}{}
@@ -123,10 +142,9 @@ func (l *Load) SetUp(ctx context.Context) error {
 		if err := retry(ctx, func() error { return c.open(ctx) }); err != nil {
 			return err
 		}
-		first := l.keys.firsts[c.id]
-		return demand.Each(ctx, int(l.keys.firsts[c.id+1]-first), startingWidth, func(i int) error {
+		return demand.Each(ctx, len(c.own), startingWidth/int(l.keys.perSite), func(i int) error {
 			return retry(ctx, func() error {
-				held, err := c.acquire(ctx, first+uint32(i), 0)
+				held, err := c.acquire(ctx, c.own[i], 0, 0)
 				if err == nil {
 					err = held.awaitFirstWrite(ctx)
 				} else if errors.Is(err, client.ErrHeld) {
@@ -194,7 +212,7 @@ func (l *Load) each(ctx context.Context, do func(context.Context, *controller) e
 	for _, c := range l.controllers {
 		group.Go(func() error {
 			if err := do(ctx, c); err != nil {
-				return fmt.Errorf("site %s: %w", l.Fleet[c.id].Name, err)
+				return fmt.Errorf("site %s, controller %s: %w", l.keys.site(c.id).Name, l.keys.name(c.id), err)
 			}
 			return nil
 		})

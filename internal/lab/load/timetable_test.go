@@ -21,7 +21,7 @@ func TestATroubledSetUpLeavesAWholeHistory(t *testing.T) {
 		config.Fleet = append(config.Fleet, Site{Name: site.Name, Region: site.Region, Addr: site.Addr, Weight: 1})
 	}
 	start := func(controller int32, out io.Writer) *Load {
-		config.Controllers = []int32{controller}
+		config.Sites = []int32{controller}
 		l, err := New(config, out)
 		require.NoError(t, err)
 		t.Cleanup(l.Close)
@@ -44,7 +44,7 @@ func TestATroubledSetUpLeavesAWholeHistory(t *testing.T) {
 
 	other := start(1, io.Discard)
 	require.NoError(t, other.SetUp(t.Context()))
-	_, err := other.controllers[0].acquire(t.Context(), 0, 0)
+	_, err := other.controllers[0].acquire(t.Context(), 0, 0, 0)
 	require.NoError(t, err)
 	readBack, problems := keep(0, 0)
 	require.ErrorContains(t, problems, "other owners had 1 of the records")

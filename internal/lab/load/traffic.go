@@ -92,8 +92,9 @@ func (l *Load) StartTraffic() {
 	ctx, l.stopTraffic = context.WithCancel(context.Background())
 	l.traffic.Go(func() { l.writeOnSchedule(ctx) })
 	l.repeat(ctx, l.Workload.Reads, l.read)
-	l.repeat(ctx, l.Workload.Creates, func(due history.Time) { _, _ = l.anyController().create(due) })
+	l.repeat(ctx, l.Workload.Creates, func(due history.Time) { _, _ = l.anyController().create(due, 0) })
 	l.repeat(ctx, l.Workload.Deletes, func(due history.Time) { l.deleteAndCreate(ctx, due) })
+	l.repeat(ctx, l.Workload.Churn, func(due history.Time) { l.churn(ctx, due) })
 	l.repeat(ctx, l.Workload.Handoffs, l.handOff)
 }
 
@@ -120,7 +121,7 @@ func (l *Load) writeOnSchedule(ctx context.Context) {
 
 // repeat starts operations at random times, at this process's share of a fleet-wide rate.
 func (l *Load) repeat(ctx context.Context, rate float64, operate func(due history.Time)) {
-	rate *= float64(len(l.controllers)) / float64(len(l.Fleet))
+	rate *= float64(len(l.Sites)) / float64(len(l.Fleet))
 	if rate == 0 {
 		return
 	}
@@ -143,8 +144,8 @@ func (l *Load) read(due history.Time) {
 }
 
 // create tries once to acquire a new record. The history has the outcome.
-func (c *controller) create(due history.Time) (*lease, error) {
-	return c.acquire(context.Background(), c.load.keys.created(c.id, int(c.creates.Add(1)-1)), due)
+func (c *controller) create(due history.Time, flags history.Flags) (*lease, error) {
+	return c.acquire(context.Background(), c.load.keys.created(c.id, int(c.creates.Add(1)-1)), due, flags)
 }
 
 // deleteAndCreate brings the record back, so that its fences are checked across the delete.
@@ -155,28 +156,29 @@ func (l *Load) deleteAndCreate(traffic context.Context, due history.Time) {
 		return
 	}
 	_ = retry(traffic, func() error {
-		if _, err := held.controller.acquire(ctx, held.record, 0); !errors.Is(err, client.ErrHeld) {
+		if _, err := held.controller.acquire(ctx, held.record, 0, 0); !errors.Is(err, client.ErrHeld) {
 			return err
 		}
 		return nil // The delete did not apply, and the record has an owner.
 	})
 }
 
-// handOff gives a record to a neighbour or, as often, to any controller of the fleet.
+// handOff gives a record to a colleague at the next site or, as often, at any site of the fleet.
 func (l *Load) handOff(due history.Time) {
 	held := l.schedule.any()
 	if held == nil {
 		return
 	}
-	to := l.neighbour(held.controller.id)
+	from := held.controller.id
+	site := l.neighbour(l.keys.siteOf(from))
 	if rand.IntN(2) == 0 {
-		to = l.Fleet[rand.IntN(len(l.Fleet))]
+		site = rand.Int32N(int32(len(l.Fleet)))
 	}
-	if to != l.Fleet[held.controller.id] {
+	if to := l.keys.colleague(from, site); to != from {
 		if l.Workload.Prepared {
 			// If this fails, the handoff does the same work again.
-			_ = held.PrepareHandoff(context.Background(), ownerName(to))
+			_ = held.PrepareHandoff(context.Background(), l.keys.owner(to))
 		}
-		held.yield(history.Release, due, func() error { return held.Handoff(context.Background(), ownerName(to)) })
+		held.yield(history.Release, due, func() error { return held.Handoff(context.Background(), l.keys.owner(to)) })
 	}
 }

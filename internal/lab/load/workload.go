@@ -23,8 +23,10 @@ const (
 	// smallestValue has room for enough random bits that no two writes store the same.
 	smallestValue = 8
 	mostRecords   = 1 << 30
-	// defaultRoom is a controller's capacity as a multiple of the average site's records.
+	// defaultRoom is a controller's capacity as a multiple of the average controller's records.
 	defaultRoom = 10
+	// A site has at most so many controllers, which by default are in so many pools.
+	mostControllers, usualPools = 100, 5
 )
 
 // Workload describes the load of a whole fleet. Rates are per second.
@@ -35,6 +37,19 @@ type Workload struct {
 	Creates  float64 `json:"creates"`
 	Deletes  float64 `json:"deletes"`
 	Handoffs float64 `json:"handoffs"`
+	// Churn counts subscribers, each of which has a record of its own for a few seconds.
+	Churn float64 `json:"churn"`
+	// Storm counts the records that each surviving site creates at once, just after a failover.
+	Storm int `json:"storm"`
+	// Controllers counts those of each site, which are dealt among Pools. Zero gives the defaults.
+	Controllers int `json:"controllers"`
+	Pools       int `json:"pools"`
+	// Scattered is the share of the records that start at any site of their region or its neighbours.
+	Scattered float64 `json:"scattered"`
+	// Failback has controllers take back what they lost, once they return.
+	Failback bool `json:"failback"`
+	// ColdStart starts all controllers at once, without waiting for the nodes to be ready.
+	ColdStart bool `json:"cold_start"`
 	// Prepared has each handoff prepared while the owner still writes.
 	Prepared bool    `json:"prepared_handoffs"`
 	Hosts    int     `json:"hosts"`
@@ -51,7 +66,7 @@ type Workload struct {
 
 // Validate says what is wrong with the workload, if anything.
 func (w Workload) Validate() error {
-	for _, rate := range []float64{w.Writes, w.Reads, w.Creates, w.Deletes, w.Handoffs, w.Queries, float64(w.Hosts), float64(w.Capacity)} {
+	for _, rate := range []float64{w.Writes, w.Reads, w.Creates, w.Deletes, w.Handoffs, w.Churn, w.Queries, float64(w.Storm), float64(w.Hosts), float64(w.Capacity)} {
 		if !(rate >= 0) || math.IsInf(rate, 0) {
 			return fmt.Errorf("%v is not a rate or count", rate)
 		}
@@ -59,6 +74,12 @@ func (w Workload) Validate() error {
 	switch {
 	case w.Records < 1 || w.Records > mostRecords:
 		return fmt.Errorf("there must be 1 to %d records", mostRecords)
+	case w.Controllers < 0 || w.Controllers > mostControllers:
+		return fmt.Errorf("a site has 1 to %d controllers", mostControllers)
+	case w.Pools < 0 || w.Pools > max(w.Controllers, 1):
+		return errors.New("each pool needs a controller at every site")
+	case !(w.Scattered >= 0 && w.Scattered <= 1):
+		return fmt.Errorf("%v is not a share of the records", w.Scattered)
 	case w.Writes > demand.HottestKey*float64(w.Records):
 		return fmt.Errorf("%d records cannot take %v writes a second: no key gets more than %d", w.Records, w.Writes, demand.HottestKey)
 	case w.ValueBytes < smallestValue || max(w.ValueBytes, w.MaxValueBytes) > limits.ValueBytes:
@@ -98,24 +119,12 @@ func hash(value []byte) uint64 {
 	return xxhash.Sum64(value)
 }
 
-// Site is where one controller runs. Controllers are numbered by their place in the fleet's list.
-type Site struct {
-	Name   string `json:"name"`
-	Region string `json:"region"`
-	Addr   string `json:"addr"`
-	// Weight is the site's share of the records.
-	Weight int `json:"weight"`
-	// Controller and Home are set for a controller that is not the site's usual one, or keeps its records elsewhere.
-	Controller string `json:"controller,omitempty"`
-	Home       string `json:"home,omitempty"`
-}
-
 // keyspace gives each record a home and a rate of writes, the same in every process. Records below
 // Workload.Records exist from the start; those above are created later and get no steady writes.
 type keyspace struct {
-	fleet   []Site
+	staff
 	records int
-	// firsts holds each site's first record, and then the total.
+	// firsts holds each controller's first record, and then the total.
 	firsts []uint32
 	// A record's rank is its number times the stride.
 	stride uint64
@@ -123,13 +132,13 @@ type keyspace struct {
 }
 
 func newKeyspace(w Workload, fleet []Site) *keyspace {
-	k := &keyspace{fleet: fleet, records: w.Records, firsts: []uint32{0}, skew: demand.NewSkew(w.Records, w.Writes)}
+	k := &keyspace{staff: newStaff(w, fleet), records: w.Records, firsts: []uint32{0}, skew: demand.NewSkew(w.Records, w.Writes)}
 	total, sum := 0, 0
-	for _, site := range fleet {
-		total += max(site.Weight, 1)
+	for controller := range k.count() {
+		total += max(k.site(controller).Weight, 1)
 	}
-	for _, site := range fleet {
-		sum += max(site.Weight, 1)
+	for controller := range k.count() {
+		sum += max(k.site(controller).Weight, 1)
 		k.firsts = append(k.firsts, uint32(w.Records*sum/total))
 	}
 	k.stride = uint64(float64(w.Records) / math.Phi)
@@ -165,21 +174,21 @@ func (k *keyspace) nextDue(record uint32, t history.Time) history.Time {
 	return t + history.Time(period-(int64(t)+phase)%period)
 }
 
-// created is the number of the nth record that a site creates.
-func (k *keyspace) created(site int32, n int) uint32 {
-	return uint32(k.records + n*len(k.fleet) + int(site))
+// created is the number of the nth record that a controller creates.
+func (k *keyspace) created(controller int32, n int) uint32 {
+	return uint32(k.records + n*int(k.count()) + int(controller))
 }
 
 func (k *keyspace) key(record uint32) string {
-	site := (int(record) - k.records) % len(k.fleet)
+	maker := (int(record) - k.records) % int(k.count())
 	if k.initial(record) {
-		site = sort.Search(len(k.fleet), func(site int) bool { return k.firsts[site+1] > record })
+		maker = sort.Search(int(k.count()), func(controller int) bool { return k.firsts[controller+1] > record })
 	}
-	return k.prefix(int32(site)) + strconv.FormatUint(uint64(record), 10)
+	return k.prefix(int32(maker)) + strconv.FormatUint(uint64(record), 10)
 }
 
-func (k *keyspace) prefix(site int32) string {
-	return k.fleet[site].home() + "/" + k.fleet[site].name() + "-"
+func (k *keyspace) prefix(controller int32) string {
+	return k.home(controller) + "/" + k.name(controller) + "-"
 }
 
 func recordOf(key string) (uint32, error) {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,5 +39,41 @@ func TestKeysFollowWeights(t *testing.T) {
 		if back, err := recordOf(key); !strings.HasPrefix(key, home+"/") || back != record || err != nil {
 			t.Errorf("record %d has the key %s, which gives %d, %v", record, key, back, err)
 		}
+	}
+}
+
+func TestScatteredRecordsHaveOneHolderOfTheirPoolNearby(t *testing.T) {
+	var fleet []Site
+	for _, name := range []string{"a1", "a2", "b1", "b2", "c1", "c2"} {
+		fleet = append(fleet, Site{Name: name, Region: name[:1]})
+	}
+	neighbours := map[string][]string{"a": {"b"}, "b": {"c"}, "c": {"a"}}
+	keys := newKeyspace(Workload{Records: 6000, Controllers: 4, Pools: 2}, fleet)
+	holders, away := map[uint32]int{}, 0
+	for id := range keys.count() {
+		// Each is dealt to alone, as in a process of its own.
+		c := new(controller)
+		newScatter(keys, 0.5, neighbours).deal(map[int32]*controller{id: c})
+		for _, record := range c.own {
+			holders[record]++
+			after, _ := slices.BinarySearch(keys.firsts, record+1)
+			maker := int32(after - 1)
+			from, to := keys.site(maker).Region, keys.site(id).Region
+			if keys.pool(maker) != keys.pool(id) || to != from && to != neighbours[from][0] {
+				t.Fatalf("%s holds a record of %s", keys.owner(id), keys.owner(maker))
+			}
+			if maker != id {
+				away++
+			}
+		}
+	}
+	for record := range uint32(6000) {
+		if holders[record] != 1 {
+			t.Fatalf("record %d has %d holders", record, holders[record])
+		}
+	}
+	// Half are scattered, over four sites of which one is their own.
+	if want := 6000 * 0.5 * 0.75; math.Abs(float64(away)/want-1) > 0.1 {
+		t.Errorf("%d records are away, not about %v", away, want)
 	}
 }

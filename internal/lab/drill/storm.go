@@ -1,0 +1,46 @@
+package drill
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/internal/lab/load"
+)
+
+const (
+	// stormAfter is how long after a fault its victims' subscribers attach elsewhere: as the failover ends.
+	stormAfter = 2 * time.Second
+	// stormSignal tells a load process to begin its storm of creates.
+	stormSignal = syscall.SIGUSR1
+)
+
+func stormOnSignal(l *load.Load) (stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, stormSignal)
+	go func() {
+		for range signals {
+			l.Storm()
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+	}
+}
+
+// startStorm follows a fault that silences controllers with the workload's storm.
+func (o outage) startStorm() {
+	if o.Workload.Storm == 0 || len(o.silenced) == 0 {
+		return
+	}
+	o.helpers.Go(func() {
+		if !o.sleep(stormAfter) {
+			return
+		}
+		for _, w := range o.survivors {
+			w.signal(stormSignal)
+		}
+	})
+}
