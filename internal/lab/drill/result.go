@@ -142,6 +142,7 @@ func (r *Result) Rows() (rows []Row) {
 	if u := r.Usage; u != nil {
 		add(true, "Nodes", "%.2f cores, %.0f writes per core-second, %.0f MB; the load used %.2f cores",
 			u.NodeCPUSeconds/u.Seconds, u.WritesPerCoreSecond, u.NodesResidentMB, u.LoadCPUSeconds/u.Seconds)
+		rows = append(rows, u.roleRows()...)
 		add(u.IdleNodes > 0, "A node with no replica", "%.0f MB at most, %.1f%% of a core", u.IdleResidentMB, u.IdleCPUPercent)
 		add(u.RenewalsPerSecond > 0, "Renewal messages", "%.0f a second, %.0f kB/s", u.RenewalsPerSecond, u.RenewalBytesPerSecond/1000)
 		add(u.DatagramsPerSecond > 0, "Datagrams between regions", "%.0f a second, %.0f kB/s", u.DatagramsPerSecond, u.DatagramBytesPerSecond/1000)

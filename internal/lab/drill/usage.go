@@ -43,17 +43,24 @@ type Usage struct {
 	DatagramsPerSecond     float64 `json:"datagrams_per_s"`
 	DatagramBytesPerSecond float64 `json:"datagram_bytes_per_s"`
 	StreamBytesPerSecond   float64 `json:"stream_bytes_per_s"`
+
+	Roles map[string]RoleUsage `json:"roles"`
 }
 
 // nodeUsage is what one node has used, and holds.
-type nodeUsage struct{ CPUSeconds, ResidentMB float64 }
+type nodeUsage struct {
+	CPUSeconds, ResidentMB, MessagesPerSecond float64
+	Descriptors                               int
+}
 
 // readNodes gives the nodes' use since an earlier reading, if there is one.
 func readNodes(nodes []*launch.Site, since map[string]nodeUsage) (used map[string]nodeUsage, err error) {
 	used = map[string]nodeUsage{}
 	for _, node := range nodes {
 		stat, failure := meter.Process(node.PID())
-		used[node.Name] = nodeUsage{stat.CPUTime() - since[node.Name].CPUSeconds, float64(stat.ResidentMemory()) / 1e6}
+		used[node.Name] = nodeUsage{
+			CPUSeconds: stat.CPUTime() - since[node.Name].CPUSeconds, ResidentMB: float64(stat.ResidentMemory()) / 1e6, Descriptors: meter.Descriptors(node.PID()),
+		}
 		err = errors.Join(err, failure)
 	}
 	return used, err
@@ -86,7 +93,7 @@ func (d *Drill) sample(since sample) (s sample, err error) {
 
 // measureUsage measures the processes while wait runs, on systems that have /proc.
 func (d *Drill) measureUsage(wait func()) {
-	renewalsBefore := d.countRenewals()
+	messagesBefore := d.countMessages()
 	before, beforeErr := d.sample(sample{})
 	wait()
 	after, afterErr := d.sample(before)
@@ -101,10 +108,14 @@ func (d *Drill) measureUsage(wait func()) {
 		DatagramBytesPerSecond: float64(after.network.UDP.Bytes-before.network.UDP.Bytes) / seconds,
 		StreamBytesPerSecond:   float64(after.network.TCP.Bytes-before.network.TCP.Bytes) / seconds,
 	}
-	for i, now := range d.countRenewals() {
-		if then := renewalsBefore[i]; now.at.After(then.at) {
-			u.RenewalsPerSecond += (now.messages - then.messages) / now.at.Sub(then.at).Seconds()
-			u.RenewalBytesPerSecond += (now.bytes - then.bytes) / now.at.Sub(then.at).Seconds()
+	for i, now := range d.countMessages() {
+		if then := messagesBefore[i]; now.at.After(then.at) {
+			between := now.at.Sub(then.at).Seconds()
+			u.RenewalsPerSecond += (now.renewals - then.renewals) / between
+			u.RenewalBytesPerSecond += (now.renewalBytes - then.renewalBytes) / between
+			node := after.nodes[d.fleet[i].Name]
+			node.MessagesPerSecond = (now.received - then.received) / between
+			after.nodes[d.fleet[i].Name] = node
 		}
 	}
 	u.addNodes(d.layout, after.nodes)
@@ -113,6 +124,7 @@ func (d *Drill) measureUsage(wait func()) {
 
 // addNodes completes the figures.
 func (u *Usage) addNodes(l *layout, nodes map[string]nodeUsage) {
+	u.addRoles(l, nodes)
 	idle := l.withoutReplica()
 	u.IdleNodes = len(idle)
 	for i, site := range l.fleet {
@@ -166,29 +178,33 @@ func profileNode(ctx context.Context, cluster *launch.Cluster, node *launch.Site
 	return errors.Join(take("calm", calm), take("fault", shortFault))
 }
 
-type renewalCount struct {
-	at              time.Time
-	messages, bytes float64
+type messageCount struct {
+	at                               time.Time
+	renewals, renewalBytes, received float64
 }
 
-var renewalMetric = regexp.MustCompile(`(?m)^kestrel_transport_sent_(messages|bytes)_total{kind="renewal".*} (\S+)$`)
+var messageMetric = regexp.MustCompile(`(?m)^kestrel_transport_(\w+)_total{kind="([^"]*)".*} (\S+)$`)
 
-// countRenewals reads each node's counters.
-func (d *Drill) countRenewals() []renewalCount {
+// countMessages reads each node's counters.
+func (d *Drill) countMessages() []messageCount {
 	const atOnce = 8
-	counts := make([]renewalCount, len(d.fleet))
+	counts := make([]messageCount, len(d.fleet))
 	var group errgroup.Group
 	group.SetLimit(atOnce)
 	for i, node := range d.cluster.Sites {
 		group.Go(func() error {
-			metrics, err := get(d.ctx, d.cluster, metricsURL(node, "transport_sent_messages", "transport_sent_bytes"))
+			metrics, err := get(d.ctx, d.cluster, metricsURL(node, "transport_sent_messages", "transport_sent_bytes", "transport_received_messages"))
 			counts[i].at = time.Now()
-			for _, match := range renewalMetric.FindAllSubmatch(metrics, -1) {
-				value, _ := strconv.ParseFloat(string(match[2]), 64)
-				if string(match[1]) == "bytes" {
-					counts[i].bytes += value
-				} else {
-					counts[i].messages += value
+			for _, match := range messageMetric.FindAllSubmatch(metrics, -1) {
+				value, _ := strconv.ParseFloat(string(match[3]), 64)
+				switch counter := string(match[1]); {
+				case counter == "received_messages":
+					counts[i].received += value
+				case string(match[2]) != "renewal":
+				case counter == "sent_bytes":
+					counts[i].renewalBytes += value
+				default:
+					counts[i].renewals += value
 				}
 			}
 			return err

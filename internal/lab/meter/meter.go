@@ -132,6 +132,16 @@ func Process(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
+// Descriptors counts a process's open files and connections, or is zero if it cannot.
+func Descriptors(pid int) int {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	count, _ := process.FileDescriptorsLen()
+	return count
+}
+
 // ProcessorTime adds up what some processes have used.
 func ProcessorTime(pids []int) (seconds float64) {
 	for _, pid := range pids {
