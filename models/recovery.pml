@@ -1,5 +1,5 @@
 /*
- * Coming back: internal/core/replica/replica.go (New) and internal/core/replica/recovery.go.
+ * Coming back: internal/core/replica/replica.go (New), recovery.go and runs.go.
  *
  * N sites, and terms up to TERMS. Each leader appends one entry. Site 1 starts as the leader of term 1,
  * with its entry not yet replicated. A vote, pledge or acknowledgement stays with its receiver, who may
@@ -19,6 +19,13 @@
  * with any earlier image. With LATE they do so only once the change of voters is over. APART do not
  * hear the first leader.
  *
+ * The one site in PARKED may move to another machine once. Its old machine keeps disk and proof, and may return.
+ * A recovery election names the run of each site that it asks, and so does the entry that swaps it in. Whoever pledges
+ * to it, has that entry, or learns of the later run from a vote or a pledge, exchanges nothing with the earlier one.
+ *
+ * With MAPS, one disk is faulty at a time. A wiped site is whole again once it has the maps, which
+ * name the end of the change. It then pledges to no log that is behind that.
+ *
  * Promises: a term has one leader, and every later leader holds each committed entry.
  *
  * BROKEN 1: a site keeps its identity through a reboot.
@@ -31,6 +38,11 @@
  * BROKEN 8: a majority wins a recovery election if half of the voters, rounded down, have proof.
  * BROKEN 9: a site that pledged with proof helps make a bare majority for an earlier recovery election.
  * BROKEN 10: a site has its seat again before the entry that swaps it in is committed.
+ * BROKEN 11: an earlier run still counts.
+ * BROKEN 12: only the log voids an earlier run, and a pledge does not.
+ * BROKEN 13: only a pledge does, and the entry that swaps a site in does not.
+ * BROKEN 14: a pledge ignores the maps.
+ * BROKEN 15: a vote does not tell its candidate of the later run.
  */
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1) + ((set) >> 6 & 1))
 #ifndef RESEATED
@@ -53,6 +65,12 @@
 #endif
 #ifndef REBOOTS
 #define REBOOTS 31
+#endif
+#ifndef PARKED
+#define PARKED 0
+#endif
+#ifndef MAPS
+#define MAPS 0
 #endif
 #define ME (1 << self)
 
@@ -90,6 +108,17 @@ byte reborn[N];    /* Who has rebooted since a recovery election began. */
 byte imageTerm = 1, imageFloor, imageView;
 LOG imageLog = 1;
 
+mtype = { unmoved, moved, returned, over };
+mtype machine = unmoved;
+byte parkedTerm, parkedFloor;
+LOG parkedLog;
+bool parkedVoted, parkedKept;
+byte names;  /* Whose recovery election names the later run. */
+byte voids;  /* Who has it on disk that there is a later run. */
+byte mapless; /* Who has an empty or old disk, and no maps yet. */
+LOG maps[N];
+LOG naming; /* The entries that name the later run. */
+
 LOG leaderLog[TERMS + 1];
 LOG committed; /* Entries that a majority acknowledged in their own term. */
 LOG changed;   /* The committed steps of the change. */
@@ -100,7 +129,7 @@ hidden byte i, bound;
 #define MAY_VOTE (seated[self] && log[self] > 0 && (!BOUND || kept[self]))
 #define ALLOWS(from) (!BOUND || term[from] > floor[self] && (quoted[from] & ME || BROKEN == 5))
 
-inline stepDown() { role[self] = follower; support[self] = 0; withState[self] = 0; withProof[self] = 0; late[self] = 0; invited[self] = 0; quoted[self] = 0; reborn[self] = 0 }
+inline stepDown() { role[self] = follower; support[self] = 0; withState[self] = 0; withProof[self] = 0; late[self] = 0; invited[self] = 0; quoted[self] = 0; reborn[self] = 0; names = names & ~ME }
 
 inline adopt(newTerm) {
 	if
@@ -116,6 +145,7 @@ inline check() {
 
 inline lead() {
 	assert(leaderLog[term[self]] == 0);
+	voids = voids | names & ME;
 	role[self] = leader; support[self] = ME; withState[self] = 0; withProof[self] = 0; late[self] = 0; seated[self] = true; voted[self] = true;
 	log[self] = log[self] | 1 << ENTRY(term[self]); kept[self] = false; quoted[self] = 0; reborn[self] = 0;
 	leaderLog[term[self]] = log[self];
@@ -124,6 +154,7 @@ inline lead() {
 
 inline reboot() {
 	stepDown();
+	machine = (PARKED & ME && machine == returned -> over : machine);
 	seated[self] = seated[self] && BROKEN == 1;
 	voted[self] = voted[self] && BROKEN == 1;
 	kept[self] = false;
@@ -138,20 +169,36 @@ inline reboot() {
 	skip
 }
 
+#define ALONE ((mapless & ~ME) == 0)
+
+inline forget() { reboot(); voids = voids & ~ME; maps[self] = 0; mapless = mapless | (MAPS -> ME : 0) }
+
 inline stand(as) {
 	adopt(term[self] + 1); role[self] = as;
 	for (i : 0 .. N - 1) { quoted[self] = quoted[self] | (kept[i] && i != self -> 1 << i : 0) }
 	skip
 }
 
+/* A candidate that learns of the later run from a vote or a pledge strikes out that site's. */
+inline tell(to) {
+	if
+	:: voids & ME && !(voids >> to & 1) && BROKEN != 15 ->
+		voids = voids | 1 << to;
+		support[to] = support[to] & ~PARKED; withProof[to] = withProof[to] & ~PARKED; withState[to] = withState[to] & ~PARKED
+	:: else
+	fi
+}
+
 inline pledge(to) {
+	tell(to);
 	bound = kept[self] && !(quoted[to] & ME) && to != self && BROKEN != 9;
 	kept[self] = MAY_VOTE;
 	floor[self] = term[self];
+	voids = voids | (names >> to & 1 && BROKEN != 12 -> ME : 0);
 	for (i : 0 .. N - 1) { quoted[i] = quoted[i] & ~ME }
 	/* A seat's identity is always old enough, even one that another recovery election has just given back. */
 	if
-	:: seated[self] || !(reborn[to] & ME) ->
+	:: (seated[self] || !(reborn[to] & ME)) && !(PARKED & ME && machine == moved && !(names >> to & 1)) ->
 		support[to] = support[to] | ME;
 		invited[to] = invited[to] | (seated[self] -> 0 : ME);
 		withProof[to] = withProof[to] | (kept[self] -> ME : 0);
@@ -163,21 +210,23 @@ inline pledge(to) {
 
 inline hear(from) {
 	d_step {
-		from < N && from != self && role[from] != follower && term[from] >= term[self] && !(APART & ME && term[from] == 1) ->
+		from < N && from != self && role[from] != follower && term[from] >= term[self] && !(APART & ME && term[from] == 1) &&
+		!(machine == returned && BROKEN != 11 && (PARKED & ME && voids >> from & 1 || PARKED >> from & 1 && voids & ME)) ->
 		if
 		:: role[from] == candidate && MAY_VOTE && ALLOWS(from) ->
 			adopt(term[from]);
 			if
-			:: !voted[self] && log[from] >= log[self] -> voted[self] = true; support[from] = support[from] | ME
+			:: !voted[self] && log[from] >= log[self] -> voted[self] = true; tell(from); support[from] = support[from] | ME
 			:: else
 			fi
-		:: role[from] == inRecoveryElection && term[from] > term[self] && log[from] >= log[self] ->
+		:: role[from] == inRecoveryElection && term[from] > term[self] && log[from] >= log[self] && (log[from] >= maps[self] || BROKEN == 14) ->
 			adopt(term[from]); pledge(from)
 		:: role[from] == leader && invited[from] & ME && floor[self] == term[from] ->
 			seated[self] = true; invited[from] = invited[from] & ~ME
 		:: role[from] == leader && !(invited[from] & ME && floor[self] == term[from]) ->
 			adopt(term[from]); stepDown();
 			log[self] = log[from]; kept[self] = false;
+			voids = voids | (log[self] & naming -> ME : 0);
 			view[self] = (MAY_LEAD && STEPS(log[self]) > view[self] + 1 -> 1 : view[self]);
 			for (i : 0 .. N - 1) { quoted[i] = quoted[i] & ~ME }
 			support[from] = support[from] | (seated[self] -> ME : 0)
@@ -198,20 +247,34 @@ proctype site(byte self) {
 end:	do
 	:: d_step { MAY_STAND && MAY_VOTE -> stand(candidate); voted[self] = true; support[self] = ME }
 	:: d_step { role[self] == candidate && MAJORITY(support[self]) -> lead() }
-	:: d_step { MAY_STAND && log[self] > 0 -> stand(inRecoveryElection); pledge(self) }
+	:: d_step { MAY_STAND && log[self] > 0 && !(PARKED & ME && machine == moved) -> stand(inRecoveryElection); pledge(self) }
 	:: d_step { role[self] == inRecoveryElection && ENOUGH -> lead(); invited[self] = invited[self] & ~ME }
 	:: d_step { role[self] == leader && MAJORITY(support[self]) ->
 		committed = committed | log[self] >> ENTRY(term[self]) << ENTRY(term[self]);
 		changed = changed | log[self] & (CHANGES(1) | CHANGES(2)); swapped = swapped | log[self] & swaps; check() }
 #if RESEATED
 	:: d_step { role[self] == leader && !(RESEATED & ME) && !(log[self] & 2 << ENTRY(term[self])) ->
-		log[self] = log[self] | 2 << ENTRY(term[self]); swaps = swaps | 2 << ENTRY(term[self]); support[self] = ME }
+		log[self] = log[self] | 2 << ENTRY(term[self]); swaps = swaps | 2 << ENTRY(term[self]); support[self] = ME;
+		voids = voids | (machine == moved -> ME : 0); naming = naming | (machine == moved && BROKEN != 13 -> 2 << ENTRY(term[self]) : 0) }
 	:: d_step { RESEATED & ME && log[self] & (BROKEN == 10 -> swaps : swapped) -> seated[self] = true }
 #endif
 #if SLOTS == 3
 	:: d_step { role[self] == leader && committed >> ENTRY(term[self]) & 1 && view[self] == STEPS(log[self]) && view[self] < 2 ->
 		log[self] = log[self] | 2 << ENTRY(term[self]) + view[self]; support[self] = ME }
 	:: d_step { MAY_LEAD && view[self] < STEPS(log[self] & changed) -> view[self]++ }
+#endif
+#if PARKED
+	:: d_step { PARKED & ME && machine == unmoved && seated[self] ->
+		parkedTerm = term[self]; parkedFloor = floor[self]; parkedLog = log[self]; parkedVoted = voted[self]; parkedKept = kept[self];
+		reboot(); machine = moved }
+	:: d_step { MAY_STAND && log[self] > 0 && machine == moved -> stand(inRecoveryElection); names = names | ME; pledge(self) }
+	:: d_step { PARKED & ME && machine == moved ->
+		reboot(); machine = returned; seated[self] = true; voids = voids & ~ME;
+		term[self] = parkedTerm; floor[self] = parkedFloor; log[self] = parkedLog; voted[self] = parkedVoted; kept[self] = parkedKept;
+		parkedTerm = 0; parkedFloor = 0; parkedLog = 0; parkedVoted = false; parkedKept = false }
+#endif
+#if MAPS
+	:: d_step { mapless & WIPED & ME -> mapless = mapless & ~ME; maps[self] = changed }
 #endif
 	:: hear(0)
 	:: hear(1)
@@ -224,9 +287,9 @@ end:	do
 #endif
 	:: d_step { REBOOTS & ME -> reboot() }
 	:: d_step { N < 5 && ROLLED == ME -> imageTerm = term[self]; imageLog = log[self]; imageFloor = floor[self]; imageView = view[self] }
-	:: d_step { ROLLED & ME && (!LATE || STEPS(changed) == 2) ->
-		reboot(); term[self] = imageTerm; log[self] = imageLog; floor[self] = imageFloor; view[self] = imageView }
-	:: d_step { WIPED & ME -> reboot(); term[self] = 0; log[self] = 0; floor[self] = 0; view[self] = 0 }
+	:: d_step { ROLLED & ME && (!LATE || STEPS(changed) == 2) && ALONE ->
+		forget(); term[self] = imageTerm; log[self] = imageLog; floor[self] = imageFloor; view[self] = imageView }
+	:: d_step { WIPED & ME && (!MAPS || STEPS(changed) == 2) && ALONE -> forget(); term[self] = 0; log[self] = 0; floor[self] = 0; view[self] = 0 }
 	od
 }
 

@@ -22,6 +22,7 @@ func (n *Node) startReplicas() (err error) {
 	n.Host, err = host.New(host.Config{
 		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, Network: network,
 		Topology: n.Topology, Roster: n.Routes, Retired: n.retired, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
+		Mapped:    func(id group.ID) *wire.Quorum { return n.Maps.Atlas().Quorum(id) },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, Inquiring: n.inquiring.Load,
 	})
 	if err != nil {

@@ -630,6 +630,9 @@ type Quorum struct {
 	// The voters that the parent last saw, and the log index of that membership.
 	Voters       []string `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	MembersIndex uint64   `protobuf:"varint,3,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	// An entry that the group had committed by then, no earlier than that membership. Releases up to 0.5.0 noted none.
+	CommittedTerm  uint64 `protobuf:"varint,90,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	CommittedIndex uint64 `protobuf:"varint,91,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
 	// The voters that the parent asks for, the preferred leader first.
 	Desired []string `protobuf:"bytes,4,rep,name=desired,proto3" json:"desired,omitempty"`
 	// The voters may still found the group. It is given nothing to keep until this is cleared.
@@ -689,6 +692,20 @@ func (x *Quorum) GetVoters() []string {
 func (x *Quorum) GetMembersIndex() uint64 {
 	if x != nil {
 		return x.MembersIndex
+	}
+	return 0
+}
+
+func (x *Quorum) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *Quorum) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
 	}
 	return 0
 }
@@ -1844,11 +1861,13 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\bforwards\x18\n" +
 	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\x12/\n" +
 	"\x06doubts\x18\v \x03(\v2\x17.kestrel.wire.HomeEntryR\x06doubts\x12!\n" +
-	"\fserved_homes\x18\f \x03(\tR\vservedHomes\"\xd8\x01\n" +
+	"\fserved_homes\x18\f \x03(\tR\vservedHomes\"\xa8\x02\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
-	"\rmembers_index\x18\x03 \x01(\x04R\fmembersIndex\x12\x18\n" +
+	"\rmembers_index\x18\x03 \x01(\x04R\fmembersIndex\x12%\n" +
+	"\x0ecommitted_term\x18Z \x01(\x04R\rcommittedTerm\x12'\n" +
+	"\x0fcommitted_index\x18[ \x01(\x04R\x0ecommittedIndex\x12\x18\n" +
 	"\adesired\x18\x04 \x03(\tR\adesired\x12\x1a\n" +
 	"\bcreating\x18\x05 \x01(\bR\bcreating\x12-\n" +
 	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfounding\x12\x16\n" +

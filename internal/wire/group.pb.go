@@ -144,7 +144,7 @@ func (x Reply_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Outcome.Descriptor instead.
 func (Reply_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{5, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Shortage_Disk int32
@@ -199,7 +199,7 @@ func (x Shortage_Disk) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shortage_Disk.Descriptor instead.
 func (Shortage_Disk) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
@@ -221,8 +221,13 @@ type Envelope struct {
 	Tombstone    *Tombstone     `protobuf:"bytes,12,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	Consignments []*Consignment `protobuf:"bytes,13,rep,name=consignments,proto3" json:"consignments,omitempty"`
 	// The appends may have overtaken others that a carrier has.
-	Unordered     bool      `protobuf:"varint,14,opt,name=unordered,proto3" json:"unordered,omitempty"`
-	Probe         *LogProbe `protobuf:"bytes,40,opt,name=probe,proto3" json:"probe,omitempty"`
+	Unordered bool      `protobuf:"varint,14,opt,name=unordered,proto3" json:"unordered,omitempty"`
+	Probe     *LogProbe `protobuf:"bytes,40,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The run of a replica that sends it. Other senders have none.
+	Born    uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,91,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// With a vote, a pledge, a recovery election or a seat: the sender's Identity.runs. Alone: the run that supersedes the receiver.
+	Runs          []*Run `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +367,89 @@ func (x *Envelope) GetProbe() *LogProbe {
 	return nil
 }
 
+func (x *Envelope) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Envelope) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Envelope) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// Run is a site's replica from one start without proof until the next. Runs are ordered by birth, and then by lineage.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the site's name, so that a group's runs fit in a datagram.
+	Site          uint64 `protobuf:"fixed64,1,opt,name=site,proto3" json:"site,omitempty"`
+	Born          uint64 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	Lineage       uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_wire_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Run) GetSite() uint64 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Run) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Run) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 // LogProbe goes to a peer and back on the log's connection, to show that it works.
 type LogProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -377,7 +465,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +477,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +490,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{1}
+	return file_wire_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogProbe) GetOrigin() uint64 {
@@ -448,7 +536,7 @@ type Consignment struct {
 
 func (x *Consignment) Reset() {
 	*x = Consignment{}
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +548,7 @@ func (x *Consignment) String() string {
 func (*Consignment) ProtoMessage() {}
 
 func (x *Consignment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +561,7 @@ func (x *Consignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consignment.ProtoReflect.Descriptor instead.
 func (*Consignment) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{2}
+	return file_wire_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Consignment) GetSite() string {
@@ -518,7 +606,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +618,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +631,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{3}
+	return file_wire_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tombstone) GetTerm() uint64 {
@@ -617,7 +705,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +717,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +730,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{4}
+	return file_wire_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() uint64 {
@@ -820,7 +908,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +920,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +933,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{5}
+	return file_wire_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1014,7 +1102,7 @@ type DesiredVoters struct {
 
 func (x *DesiredVoters) Reset() {
 	*x = DesiredVoters{}
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1114,7 @@ func (x *DesiredVoters) String() string {
 func (*DesiredVoters) ProtoMessage() {}
 
 func (x *DesiredVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1127,7 @@ func (x *DesiredVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DesiredVoters.ProtoReflect.Descriptor instead.
 func (*DesiredVoters) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{6}
+	return file_wire_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DesiredVoters) GetEpoch() uint64 {
@@ -1087,15 +1175,17 @@ type ReplicaStatus struct {
 	// The replica has state, but its disk is known to lack writes that the site has acknowledged.
 	Forgetful bool `protobuf:"varint,43,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	// Its files are from before stamps, and nothing shows that they are this cluster's. They are disputed if every voter has been heard.
-	Unconfirmed   bool `protobuf:"varint,61,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,61,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Disputed    bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// The term of the last entry applied.
+	AppliedTerm   uint64 `protobuf:"varint,90,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1197,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1210,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{7}
+	return file_wire_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetGroup() uint64 {
@@ -1263,6 +1353,13 @@ func (x *ReplicaStatus) GetDisputed() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
 type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,7 +1430,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1442,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1455,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{8}
+	return file_wire_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heartbeat) GetReplica() uint64 {
@@ -1640,7 +1737,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1749,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1762,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9}
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *History) GetCommitTerm() uint64 {
@@ -1733,7 +1830,7 @@ type Pedigree struct {
 
 func (x *Pedigree) Reset() {
 	*x = Pedigree{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1842,7 @@ func (x *Pedigree) String() string {
 func (*Pedigree) ProtoMessage() {}
 
 func (x *Pedigree) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1855,7 @@ func (x *Pedigree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pedigree.ProtoReflect.Descriptor instead.
 func (*Pedigree) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pedigree) GetBirthmarks() []uint64 {
@@ -1802,7 +1899,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1911,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1924,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shortage) GetSite() string {
@@ -1864,7 +1961,7 @@ type RecoveryElection struct {
 
 func (x *RecoveryElection) Reset() {
 	*x = RecoveryElection{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1973,7 @@ func (x *RecoveryElection) String() string {
 func (*RecoveryElection) ProtoMessage() {}
 
 func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1986,7 @@ func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryElection.ProtoReflect.Descriptor instead.
 func (*RecoveryElection) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryElection) GetNonce() uint64 {
@@ -1935,7 +2032,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2044,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2057,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -2012,7 +2109,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2121,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2134,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -2076,7 +2173,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2185,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2198,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -2156,7 +2253,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2265,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2278,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -2207,16 +2304,18 @@ type Membership struct {
 	Members     []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Voters      []uint64  `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The previous voters, during joint consensus.
-	Outgoing      []uint64       `protobuf:"fixed64,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
-	Learners      []uint64       `protobuf:"fixed64,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	Desired       *DesiredVoters `protobuf:"bytes,7,opt,name=desired,proto3" json:"desired,omitempty"`
+	Outgoing []uint64       `protobuf:"fixed64,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Learners []uint64       `protobuf:"fixed64,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Desired  *DesiredVoters `protobuf:"bytes,7,opt,name=desired,proto3" json:"desired,omitempty"`
+	// The runs that the proposer of the last change knew of.
+	Runs          []*Run `protobuf:"bytes,90,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2327,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2340,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2293,6 +2392,13 @@ func (x *Membership) GetDesired() *DesiredVoters {
 	return nil
 }
 
+func (x *Membership) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Checkpoint says which log position the saved state reflects.
 type Checkpoint struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2309,7 +2415,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2427,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2440,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{18}
+	return file_wire_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -2391,14 +2497,18 @@ type Identity struct {
 	// still. It may then vote for a candidate that quotes the nonce.
 	Kept uint64 `protobuf:"fixed64,9,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The disk started empty or behind its mark, and may still lack what the site has acknowledged.
-	Hollow        bool `protobuf:"varint,10,opt,name=hollow,proto3" json:"hollow,omitempty"`
+	Hollow bool `protobuf:"varint,10,opt,name=hollow,proto3" json:"hollow,omitempty"`
+	// With the lineage, it names the run. It is greater than that of every run of the site that was known at the start.
+	Born uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
+	// The latest run of each site that the replica has heard of.
+	Runs          []*Run `protobuf:"bytes,91,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2520,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2533,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{19}
+	return file_wire_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -2496,6 +2606,20 @@ func (x *Identity) GetHollow() bool {
 	return false
 }
 
+func (x *Identity) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Identity) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Proposal is the data of a normal log entry.
 type Proposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2521,7 +2645,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2657,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2670,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{20}
+	return file_wire_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -2632,7 +2756,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2768,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2781,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{21}
+	return file_wire_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -2750,7 +2874,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2886,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2899,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{22}
+	return file_wire_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Entry) GetType() int32 {
@@ -2826,7 +2950,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2962,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2975,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{23}
+	return file_wire_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -2911,7 +3035,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3047,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3060,7 @@ func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus_Peer.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{7, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *ReplicaStatus_Peer) GetSite() string {
@@ -2999,7 +3123,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\x84\x06\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xd9\x06\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -3016,7 +3140,14 @@ const file_wire_group_proto_rawDesc = "" +
 	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\x12=\n" +
 	"\fconsignments\x18\r \x03(\v2\x19.kestrel.wire.ConsignmentR\fconsignments\x12\x1c\n" +
 	"\tunordered\x18\x0e \x01(\bR\tunordered\x12,\n" +
-	"\x05probe\x18( \x01(\v2\x16.kestrel.wire.LogProbeR\x05probe\"i\n" +
+	"\x05probe\x18( \x01(\v2\x16.kestrel.wire.LogProbeR\x05probe\x12\x12\n" +
+	"\x04born\x18Z \x01(\x04R\x04born\x12\x18\n" +
+	"\alineage\x18[ \x01(\x06R\alineage\x12%\n" +
+	"\x04runs\x18\\ \x03(\v2\x11.kestrel.wire.RunR\x04runs\"G\n" +
+	"\x03Run\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x12\n" +
+	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x18\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineage\"i\n" +
 	"\bLogProbe\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x12R\x06sentAt\x12\x12\n" +
@@ -3090,7 +3221,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x83\a\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xa6\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3113,7 +3244,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alagging\x18* \x01(\bR\alagging\x12\x1c\n" +
 	"\tforgetful\x18+ \x01(\bR\tforgetful\x12 \n" +
 	"\vunconfirmed\x18= \x01(\bR\vunconfirmed\x12\x1a\n" +
-	"\bdisputed\x18< \x01(\bR\bdisputed\x1a\xdc\x01\n" +
+	"\bdisputed\x18< \x01(\bR\bdisputed\x12!\n" +
+	"\fapplied_term\x18Z \x01(\x04R\vappliedTerm\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -3222,7 +3354,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"checkpoint\"6\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"\xfc\x01\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"\xa3\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -3231,7 +3363,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
-	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\"\xa0\x01\n" +
+	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12%\n" +
+	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xa0\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3240,7 +3373,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
 	"membership\x12\x16\n" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\x06R\x06origin\"\xf8\x01\n" +
+	"\x06origin\x18\x05 \x01(\x06R\x06origin\"\xb3\x02\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3254,7 +3387,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\x06R\alineage\x12\x12\n" +
 	"\x04kept\x18\t \x01(\x06R\x04kept\x12\x16\n" +
 	"\x06hollow\x18\n" +
-	" \x01(\bR\x06hollow\"\xff\x01\n" +
+	" \x01(\bR\x06hollow\x12\x12\n" +
+	"\x04born\x18Z \x01(\x04R\x04born\x12%\n" +
+	"\x04runs\x18[ \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xff\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3311,80 +3446,84 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Reply_Outcome)(0),         // 1: kestrel.wire.Reply.Outcome
 	(Shortage_Disk)(0),         // 2: kestrel.wire.Shortage.Disk
 	(*Envelope)(nil),           // 3: kestrel.wire.Envelope
-	(*LogProbe)(nil),           // 4: kestrel.wire.LogProbe
-	(*Consignment)(nil),        // 5: kestrel.wire.Consignment
-	(*Tombstone)(nil),          // 6: kestrel.wire.Tombstone
-	(*Request)(nil),            // 7: kestrel.wire.Request
-	(*Reply)(nil),              // 8: kestrel.wire.Reply
-	(*DesiredVoters)(nil),      // 9: kestrel.wire.DesiredVoters
-	(*ReplicaStatus)(nil),      // 10: kestrel.wire.ReplicaStatus
-	(*Heartbeat)(nil),          // 11: kestrel.wire.Heartbeat
-	(*History)(nil),            // 12: kestrel.wire.History
-	(*Pedigree)(nil),           // 13: kestrel.wire.Pedigree
-	(*Shortage)(nil),           // 14: kestrel.wire.Shortage
-	(*RecoveryElection)(nil),   // 15: kestrel.wire.RecoveryElection
-	(*Pledge)(nil),             // 16: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 17: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 18: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 19: kestrel.wire.Member
-	(*Membership)(nil),         // 20: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 21: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 22: kestrel.wire.Identity
-	(*Proposal)(nil),           // 23: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 24: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 25: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 26: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 27: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 28: kestrel.wire.Digest
-	(*Silence)(nil),            // 29: kestrel.wire.Silence
+	(*Run)(nil),                // 4: kestrel.wire.Run
+	(*LogProbe)(nil),           // 5: kestrel.wire.LogProbe
+	(*Consignment)(nil),        // 6: kestrel.wire.Consignment
+	(*Tombstone)(nil),          // 7: kestrel.wire.Tombstone
+	(*Request)(nil),            // 8: kestrel.wire.Request
+	(*Reply)(nil),              // 9: kestrel.wire.Reply
+	(*DesiredVoters)(nil),      // 10: kestrel.wire.DesiredVoters
+	(*ReplicaStatus)(nil),      // 11: kestrel.wire.ReplicaStatus
+	(*Heartbeat)(nil),          // 12: kestrel.wire.Heartbeat
+	(*History)(nil),            // 13: kestrel.wire.History
+	(*Pedigree)(nil),           // 14: kestrel.wire.Pedigree
+	(*Shortage)(nil),           // 15: kestrel.wire.Shortage
+	(*RecoveryElection)(nil),   // 16: kestrel.wire.RecoveryElection
+	(*Pledge)(nil),             // 17: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 18: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 19: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 20: kestrel.wire.Member
+	(*Membership)(nil),         // 21: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 22: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 23: kestrel.wire.Identity
+	(*Proposal)(nil),           // 24: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 25: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 26: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 27: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 28: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 29: kestrel.wire.Digest
+	(*Silence)(nil),            // 30: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	24, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	11, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
-	7,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	15, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
-	16, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	17, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	18, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	28, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	29, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	6,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	5,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
-	4,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
-	24, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	9,  // 13: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	17, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	1,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	10, // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	9,  // 17: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	27, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	14, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	14, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 22: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	12, // 23: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	13, // 24: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	2,  // 25: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 26: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	21, // 27: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	19, // 28: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	9,  // 29: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	20, // 30: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	9,  // 31: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	25, // 32: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	22, // 33: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	25, // 34: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	25, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	12, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
+	8,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	16, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
+	17, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	18, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	19, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	29, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	30, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	7,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	6,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	5,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
+	4,  // 12: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
+	25, // 13: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	10, // 14: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	18, // 15: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	1,  // 16: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	11, // 17: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	10, // 18: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	28, // 19: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	15, // 20: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 21: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	15, // 22: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 23: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	13, // 24: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	14, // 25: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	2,  // 26: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 27: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	22, // 28: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	20, // 29: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	10, // 30: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	4,  // 31: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	21, // 32: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	4,  // 33: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	10, // 34: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	26, // 35: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	23, // 36: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	26, // 37: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -3399,7 +3538,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

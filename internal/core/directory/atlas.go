@@ -147,6 +147,16 @@ func (a Atlas) Groups() []Placed {
 	return groups
 }
 
+// Quorum is the latest entry that any map has for a group, or nil.
+func (a Atlas) Quorum(id group.ID) (latest *wire.Quorum) {
+	for _, m := range a {
+		if quorum := Quorum(m, id); quorum != nil && quorum.MembersIndex >= latest.GetMembersIndex() {
+			latest = quorum
+		}
+	}
+	return latest
+}
+
 // Cells lists the cells that may hold homes.
 func (a Atlas) Cells() []Placed {
 	return slices.DeleteFunc(a.Groups(), func(p Placed) bool { return !p.ID.IsCell() || p.Creating })

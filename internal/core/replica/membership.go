@@ -113,6 +113,7 @@ func (r *Replica) setMembership(next *wire.Membership) {
 	slices.SortFunc(m.voterSites, func(a, b string) int { return cmp.Or(m.rank(a)-m.rank(b), cmp.Compare(a, b)) })
 	m.voterSites, m.twins = slices.Compact(m.voterSites), m.findTwins()
 	r.membership = m
+	r.learnRuns(m.Runs...)
 }
 
 func (r *Replica) applyDesiredVoters(desired *wire.DesiredVoters) {
@@ -130,21 +131,27 @@ func decodeChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	return change
 }
 
+// decodeContext returns a change's new members, and the runs that its proposer knew of.
+func decodeContext(change *raftpb.ConfChangeV2) *wire.Membership {
+	context := &wire.Membership{}
+	must(context.UnmarshalVT(change.Context))
+	return context
+}
+
 // changesVoters relies on voters changing only on the way into or out of a joint membership.
 func changesVoters(change *raftpb.ConfChangeV2) bool {
 	return len(change.Changes) == 0 || change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit
 }
 
-// applyChange applies a change of membership, whose context lists the sites of any new members.
+// applyChange applies a change of membership.
 func (r *Replica) applyChange(entry *raftpb.Entry) {
 	change := decodeChange(entry)
-	var added wire.Membership
-	must(added.UnmarshalVT(change.Context))
+	added := decodeContext(change)
 	state := r.node.ApplyConfChange(change)
 
 	old := r.membership
 	next := &wire.Membership{
-		Index: r.applied, VotersIndex: old.VotersIndex, Desired: old.Desired,
+		Index: r.applied, VotersIndex: old.VotersIndex, Desired: old.Desired, Runs: added.Runs,
 		Voters: state.Voters, Outgoing: state.VotersOutgoing, Learners: state.Learners,
 	}
 	present := slices.Concat(next.Voters, next.Outgoing, next.Learners)

@@ -17,6 +17,13 @@ const (
 	acknowledgesBeforeSync bug = "acknowledging before the sync"
 	// trustsOldDisk has every disk pass for current.
 	trustsOldDisk bug = "voting from an old disk"
+	// trustsEarlierRun strips messages of their runs, so that a mark counts although its site has run elsewhere since.
+	// votesHideRuns strips only votes of the runs that their senders know.
+	trustsEarlierRun bug = "voting on a superseded mark"
+	votesHideRuns    bug = "votes that name no runs"
+	// ignoresMaps has sites pledge to a log that is behind their maps, and ignoresMappedTerm to one that is merely long enough.
+	ignoresMaps       bug = "pledging to a log behind the maps"
+	ignoresMappedTerm bug = "pledging to a long tail of an old term"
 	// countsStaleSilence has a report of silence come again, and count in later rounds.
 	countsStaleSilence bug = "a stale silence report"
 	// dropsDrains has a home move without its owners' drains, and dropsGrants without the grants that it overtook.
@@ -39,6 +46,10 @@ func (w *world) tamper(p packet, envelope *wire.Envelope) {
 			w.tamperWith(op)
 		}
 		envelope.Request.Command = wire.Encode(command)
+	case w.bug == trustsEarlierRun:
+		envelope.Lineage = 0
+	case w.bug == votesHideRuns && len(envelope.Raft) > 0:
+		envelope.Runs = nil
 	case w.bug == countsStaleSilence && envelope.Silence != nil:
 		if w.chance(0.5) {
 			w.after(w.between(0, 5*time.Second), func() { p.to.deliver(p) })

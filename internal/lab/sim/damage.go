@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"example.com/kestrel/internal/wire"
 )
 
 // damage is a disk that lacks writes which it once reported as synced.
@@ -20,20 +22,39 @@ const (
 	rolledBack
 )
 
-func (s *site) takeBackup() {
-	s.backedUpTombstones = s.tombstones
-	for cell, current := range s.images {
-		if s.backup[cell] = nil; current != nil {
-			s.backup[cell] = current.clone()
+// siteDisk is all that a site has on its disk.
+type siteDisk struct {
+	images     [cellCount]*image
+	tombstones [cellCount]*wire.Tombstone
+	// mapped is the committed entry that the site's maps name.
+	mapped [cellCount]position
+}
+
+func (d siteDisk) copyDisk() siteDisk {
+	for cell, current := range d.images {
+		if current != nil {
+			d.images[cell] = current.clone()
 		}
+	}
+	return d
+}
+
+func (s *site) takeBackup() { s.backup = s.copyDisk() }
+
+// fetchMaps gives the site what a parent would note once the members have changed.
+func (s *site) fetchMaps(l *ledger) {
+	if index := l.membership.Index; index > 1 && index <= l.last() {
+		s.mapped[l.cell] = position{l.pages[index].entry.GetTerm(), index}
 	}
 }
 
 // damaged reports whether the cell has yet to make up for a damaged disk: by seating the site
-// again, or by dismissing it. A site that has never been a member has nothing to lose.
+// again, or by dismissing it. A site that has never been a member has nothing to lose, and one that has left nothing but its maps.
 func (s *site) damaged(cell int) bool {
 	l, m, d := s.w.ledgers[cell], s.members[cell], &s.damage[cell]
-	if m != nil && m.core.Seated() && m.core.Applied() > d.index || s.tombstones[cell].GetIndex() > d.index ||
+	named := func(member *wire.Member) bool { return member.Site == s.name }
+	left := s.mapped[cell].index == l.membership.Index && !slices.ContainsFunc(l.membership.Members, named)
+	if left && s.images[cell] == nil || m != nil && m.core.Seated() && m.core.Applied() > d.index || s.tombstones[cell].GetIndex() > d.index ||
 		l.everMembers&(1<<s.number) == 0 {
 		d.kind = intact
 	}
@@ -62,18 +83,22 @@ func (w *world) harm(s *site, kind damageKind) {
 // damageDisk empties the disk of a site that is down, or restores its last backup.
 func (s *site) damageDisk(kind damageKind) {
 	s.w.tell("the disk of %s is damaged (rolled back: %v)", s, kind == rolledBack)
+	if kind == rolledBack {
+		s.replaceDisk(s.backup, kind)
+	} else {
+		s.replaceDisk(siteDisk{}, kind)
+	}
+}
+
+func (s *site) replaceDisk(with siteDisk, kind damageKind) {
 	s.w.counts.DamagedDisks++
+	s.siteDisk = with.copyDisk()
 	for cell, l := range s.w.ledgers {
 		reached := l.last()
 		for at := range l.holders {
 			reached = max(reached, at.index)
 		}
-		s.images[cell], s.tombstones[cell], s.damage[cell] = nil, nil, damage{kind, reached}
-		if kind == rolledBack {
-			if s.tombstones[cell] = s.backedUpTombstones[cell]; s.backup[cell] != nil {
-				s.images[cell] = s.backup[cell].clone()
-			}
-		}
+		s.damage[cell] = damage{kind, reached}
 	}
 }
 

@@ -25,6 +25,8 @@ func (w *world) unleash() {
 		{some(3), w.troubleController},
 		{some(1), w.stepClock},
 		{some(2), w.ambush},
+		{some(1), func() { w.relocate(w.victim()) }},
+		{some(1), w.homecoming},
 		{some(2), w.flicker},
 		{some(3), func() { w.clog(w.victim(), w.spell()) }},
 	}

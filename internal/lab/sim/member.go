@@ -57,6 +57,7 @@ func (s *site) startMember(number int) {
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
 		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, HeldLogBytes: w.heldLogBytes, Tombstone: s.tombstones[number],
+		Committed: m.committed,
 	})
 	if err != nil {
 		w.fail(diskLoads, "%v: %v", m, err)
@@ -66,6 +67,17 @@ func (s *site) startMember(number int) {
 		m.do(func() { m.core.Found(voters, w.founding(number), func() { s.founds[number] = nil }) })
 	}
 	m.rouse()
+}
+
+func (m *member) committed() (term, index uint64) {
+	at := m.site.mapped[m.cell]
+	switch m.site.w.bug {
+	case ignoresMaps:
+		return 0, 0
+	case ignoresMappedTerm:
+		return 0, at.index
+	}
+	return at.term, at.index
 }
 
 func (m *member) open(config replica.Config) (err error) {

@@ -145,6 +145,9 @@ func (o *operator) tend() {
 		}
 		for _, s := range o.w.sites {
 			s.roster.Learn(cellID(cell), names, l.membership.Index)
+			if s.running() && o.w.network.linked(o.site, s) {
+				s.fetchMaps(l)
+			}
 		}
 	}
 }

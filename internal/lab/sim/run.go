@@ -15,7 +15,7 @@ const directoryEvery = 10
 
 // Counts says how much happened in a run.
 type Counts struct {
-	Messages, Entries, Faults, DamagedDisks                   int
+	Messages, Entries, Faults, DamagedDisks, Returns          int
 	Elections, VoterChanges, Snapshots, Dismissals            int
 	Sessions, Grants, Writes, Reads, Expiries, Recalls, Moves int
 	TooOld, Edits, Consignments, DrainsMoved, GrantsOvertaken int
@@ -31,7 +31,7 @@ type Counts struct {
 // Add adds another run's counts.
 func (c *Counts) Add(other Counts) {
 	*c = Counts{
-		c.Messages + other.Messages, c.Entries + other.Entries, c.Faults + other.Faults, c.DamagedDisks + other.DamagedDisks,
+		c.Messages + other.Messages, c.Entries + other.Entries, c.Faults + other.Faults, c.DamagedDisks + other.DamagedDisks, c.Returns + other.Returns,
 		c.Elections + other.Elections, c.VoterChanges + other.VoterChanges, c.Snapshots + other.Snapshots, c.Dismissals + other.Dismissals,
 		c.Sessions + other.Sessions, c.Grants + other.Grants, c.Writes + other.Writes, c.Reads + other.Reads,
 		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld, c.Edits + other.Edits,

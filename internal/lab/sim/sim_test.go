@@ -112,6 +112,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		skipsFenceCheck:        oldFenceFails,
 		acknowledgesBeforeSync: savedByMajority,
 		trustsOldDisk:          replicasAgree,
+		trustsEarlierRun:       replicasAgree,
 		dropsDrains:            movesCarry,
 		dropsGrants:            movesCarry,
 	} {

@@ -22,11 +22,10 @@ type site struct {
 	number, region int
 
 	// These outlive the process.
-	images     [cellCount]*image
-	tombstones [cellCount]*wire.Tombstone
-	marks      [cellCount]mark
-	founds     [cellCount][]string
-	roster     roster
+	siteDisk
+	marks  [cellCount]mark
+	founds [cellCount][]string
+	roster roster
 	// A stalled disk finishes no write. A clogged site's streams stand still, while its datagrams pass.
 	stalledUntil, cloggedUntil time.Duration
 	// bulkRate, if set, is how many bytes of snapshots reach the site in a second. Its link is busy until bulkUntil.
@@ -35,10 +34,12 @@ type site struct {
 	// savesStall holds up the writes of the state alone.
 	savesStall bool
 	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.
-	widest             int
-	backup             [cellCount]*image
-	backedUpTombstones [cellCount]*wire.Tombstone
-	damage             [cellCount]damage
+	widest int
+	backup siteDisk
+	left   *machine
+	// voided holds the lineages that the machine which the site went back to had proof of.
+	voided [cellCount]uint64
+	damage [cellCount]damage
 
 	members  [cellCount]*member
 	renewals *liveness.Node

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// needsRule plays a script that must pass, and must split the log once any one of the bugs is planted.
+func needsRule(t *testing.T, fleet shape, act func(s scene), bugs ...bug) {
+	t.Helper()
+	scriptIn(t, fleet, 1, act)
+	for _, planted := range bugs {
+		w := newWorld(1, story(t))
+		w.shape, w.quiet, w.bug = fleet, true, planted
+		var broken violation
+		err := w.play(func() {
+			w.found()
+			s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[len(w.sites)-1])}
+			s.await(5*time.Second, "the cells to start", func() bool { return w.unsettled() == "" })
+			act(s)
+		}).Err
+		require.True(t, errors.As(err, &broken), "%s: %v", planted, err)
+		require.Equal(t, replicasAgree, broken.rule, "%s: %v", planted, err)
+	}
+}
+
+func (s scene) settle() {
+	s.t.Helper()
+	s.await(30*time.Second, "the cells to settle", func() bool { return s.unsettled() == "" })
+}
+
+// staysLeaderless cuts some sites off, and gives a leader among them the time to commit.
+func (s scene) staysLeaderless(side []*site) {
+	s.network.heal()
+	s.network.split(side, s.except(side...))
+	for _, site := range side {
+		site.start()
+	}
+	led := s.runUntil(20*time.Second, s.leads(side))
+	s.runFor(3 * time.Second)
+	require.False(s.t, led)
+}
+
+// C1 moves while A1 and B1 reboot, so a recovery election gives it its seat. Only those three have the write.
+func TestAMarkIsVoidOnceARecoveryElectionHasSeatedALaterRun(t *testing.T) {
+	needsRule(t, plainShape(), func(s scene) {
+		mover := s.byName["C1"]
+		mover.leaveMachine(false)
+		s.powerCut(s.at("A1", "B1", "C1")...)
+		s.settle()
+		owner, h := s.owner("A2", 0)
+		for _, site := range s.at("D1", "E1") {
+			site.crash()
+		}
+		s.write(owner, h)
+		mover.returnToMachine()
+		s.staysLeaderless(s.at("C1", "D1", "E1"))
+		s.healAll()
+		require.EqualValues(t, 1, s.model.records[key].version)
+	}, trustsEarlierRun)
+}
+
+// E1 misses the recovery election, and D1 all entries after it. D1 cannot reach C1, so only its vote can tell E1.
+func TestAVoteTellsItsCandidateOfALaterRun(t *testing.T) {
+	needsRule(t, plainShape(), func(s scene) {
+		mover, pledger, unaware := s.byName["C1"], s.byName["D1"], s.byName["E1"]
+		s.runFor(5 * time.Second)
+		unaware.crash()
+		mover.leaveMachine(true)
+		floor := s.identity("D1").Floor
+		s.powerCut(s.at("A1", "C1")...)
+		s.runFor(time.Second)
+		s.vouch("A1")
+		s.awaitMoment(10*time.Second, "a pledge", func() bool { return s.identity("D1").Floor > floor })
+		s.clog(pledger, time.Minute)
+		s.awaitLeader(10 * time.Second)
+		s.runFor(time.Second)
+		mover.returnToMachine()
+		s.network.split(s.at("A1", "B1"), s.sites)
+		s.network.split(s.at("C1"), s.at("D1"))
+		s.runFor(5 * time.Second)
+		for _, site := range s.at("A1", "B1") {
+			s.network.breakStreams(site)
+		}
+		pledger.cloggedUntil = 0
+		mover.start()
+		unaware.start()
+		led := s.runUntil(20*time.Second, s.leads(s.at("C1", "D1", "E1")))
+		s.runFor(3 * time.Second)
+		require.False(t, led)
+		s.healAll()
+	}, votesHideRuns)
+}
+
+// E1 misses the swap of C1's identities, and D1 all that follows it. Only the log has told D1 of the later run.
+func TestAMarkIsVoidOnceALaterRunHasBeenSwappedIn(t *testing.T) {
+	needsRule(t, plainShape(), func(s scene) {
+		owner, h := s.owner("A2", 0)
+		mover, witness := s.byName["C1"], s.byName["D1"]
+		s.byName["E1"].crash()
+		s.network.split(s.at("C1"), s.at("D1"))
+		mover.leaveMachine(true)
+		mover.start()
+		s.awaitMoment(10*time.Second, "the swap", func() bool {
+			entry := witness.images[0].log[witness.members[0].core.LastIndex()]
+			return entry.GetType() == raftpb.EntryConfChangeV2 && decodeChange(entry).GetTransition() == raftpb.ConfChangeTransitionJointExplicit
+		})
+		s.runFor(5 * time.Millisecond)
+		witness.crash()
+		s.write(owner, h)
+		s.runFor(2 * time.Second)
+		mover.returnToMachine()
+		s.staysLeaderless(s.at("C1", "D1", "E1"))
+		s.healAll()
+	}, trustsEarlierRun)
+}
+
+// A1 and E1 are switched off and replaced, A1 with a log that is longer than the change's. B1 and C1 are drained, and
+// get new disks and then the maps. D1 goes back to before all this.
+func TestFormerVotersWithNewDisksReviveNothing(t *testing.T) {
+	needsRule(t, plainShape(), func(s scene) {
+		leader, restored := s.byName["A1"], s.byName["D1"]
+		off, drained := s.at("A1", "E1"), s.at("B1", "C1")
+		s.runFor(2 * time.Second)
+		s.network.split(s.at("A1"), s.except(leader))
+		for range 200 {
+			leader.members[0].do(func() { leader.members[0].core.Propose(wire.Encode(&wire.Command{}), 0, func(bool) {}) })
+			s.runFor(time.Millisecond)
+		}
+		restored.takeBackup()
+		for _, site := range off {
+			site.reboot()
+		}
+		s.network.breakStreams(leader)
+		s.network.heal()
+		s.awaitLeader(5 * time.Second)
+		s.owner("C2", 0)
+		for _, desired := range [][]string{{"B1", "D1", "C1", "A2", "E2"}, {"B2", "D1", "C2", "A2", "E2"}} {
+			s.operator.desire(0, desired)
+			s.await(30*time.Second, "the change", func() bool {
+				return !slices.ContainsFunc(s.cell.voters(), func(site *site) bool { return !slices.Contains(desired, site.name) })
+			})
+		}
+		s.runFor(5 * time.Second)
+		for _, site := range drained {
+			site.reboot()
+			site.damageDisk(wiped)
+			site.start()
+			s.await(5*time.Second, "the maps", func() bool { return !site.damaged(0) })
+		}
+		restored.reboot()
+		restored.damageDisk(rolledBack)
+		s.staysLeaderless(slices.Concat(off, drained, []*site{restored}))
+	}, ignoresMaps, ignoresMappedTerm)
+}
