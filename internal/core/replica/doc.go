@@ -7,13 +7,14 @@
 // is linearizable. Neither depends on a clock. Both hold through crashes, pauses, lost or reordered
 // messages, and disks that come back empty or old, as long as no more than a minority of the
 // voters is absent or has such a disk at once. Disks that go back to an earlier membership cannot
-// revive it while one of the voters that ended it is absent, or has its log or its tombstone.
+// revive it while one of the voters that ended it is absent, or has its log, its tombstone or the maps.
 //
 // # Coming back
 //
 // A replica whose disk is not proven current takes a new identity, which no membership names, so
 // to Raft its former self has crashed for good. The leader adds it as a learner and swaps it in.
 // When too few replicas have proof to elect a leader, they hold a recovery election instead (see recovery.go).
+// Proof holds only until the site has run without it, here or on another machine (see runs.go).
 //
 // # What is saved
 //
