@@ -21,6 +21,8 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed to simulate")
 	seeds     = flag.Uint64("seeds", 6, "how many seeds to simulate")
+
+	coldSites = flag.Int("sites", 12, "the sites in each region of a fleet that starts cold")
 )
 
 const warmUp = 6 * time.Second
