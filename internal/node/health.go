@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -82,30 +80,7 @@ func (n *Node) startHealth() error {
 		n.HTTP.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		n.HTTP.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
-	healthpb.RegisterHealthServer(n.GRPC, healthServer{health.NewServer(), n})
+	healthpb.RegisterHealthServer(n.GRPC, &healthServer{readiness: n.readiness})
 	reflection.Register(n.GRPC)
 	return nil
-}
-
-// healthServer evaluates readiness when asked, so that an idle node needs no timer for it.
-type healthServer struct {
-	*health.Server
-	node *Node
-}
-
-func (s healthServer) Check(ctx context.Context, request *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
-	state := healthpb.HealthCheckResponse_SERVING
-	if s.node.readiness() != nil {
-		state = healthpb.HealthCheckResponse_NOT_SERVING
-	}
-	s.SetServingStatus("", state)
-	return s.Server.Check(ctx, request)
-}
-
-// Watch gives all unknown services one name, since the library keeps every name that it is asked for.
-func (s healthServer) Watch(request *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
-	if request.Service != "" {
-		request.Service = "unknown"
-	}
-	return s.Server.Watch(request, stream)
 }

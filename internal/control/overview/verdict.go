@@ -57,7 +57,8 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 	if cells == 0 || len(down) > 0 {
 		status.Health, status.SurvivesSites = kestrelv1.StatusResponse_UNAVAILABLE, -1
 	}
-	status.Warnings = slices.Concat(siteWarnings(status.Regions), groupWarnings(status.Groups), roomWarnings(status.Groups))
+	status.Warnings = slices.Concat(siteWarnings(status.Regions), groupWarnings(status.Groups))
+	degrade(status, roomWarnings(status.Groups)...)
 	degrade(status, pathWarnings(status)...)
 }
 

@@ -69,6 +69,9 @@ func (s *State) deal(named *wire.Deal) {
 		}
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(c *session) bool { return c.records.Len() == 0 })
+	for _, c := range s.ended {
+		c.passedOver = true
+	}
 	for _, name := range slices.Sorted(maps.Keys(dealers)) {
 		if p := s.pools[name]; p != nil && budget > 0 && !onlySettle {
 			budget -= dealers[name].dealOrphans(p, budget)
@@ -261,6 +264,20 @@ func (s *State) Backlog() (unsettled, orphans int) {
 		orphans += p.orphans.Len()
 	}
 	return unsettled + s.contested.Len(), orphans - s.contested.Len()
+}
+
+// waiting counts the records that a deal has left without an owner. Those of a session that has just
+// closed do not wait yet: the next entry frees them, or finds their heir.
+func (s *State) waiting() (records int) {
+	for _, c := range s.ended {
+		if c.passedOver {
+			records += c.records.Len()
+		}
+	}
+	for _, p := range s.pools {
+		records += p.orphans.Len()
+	}
+	return records
 }
 
 // Contested reports whether some records with a queue wait for a deal that is not abridged.

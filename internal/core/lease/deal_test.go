@@ -226,3 +226,12 @@ func TestADealMatchesWholeHomesAndSpacesFrom060(t *testing.T) {
 		require.Equal(t, cuts.of("s.07/a"), cuts.of("s.63/a"))
 	}
 }
+
+func TestARecordWaitsOnlyOnceADealHasPassedItOver(t *testing.T) {
+	c := newCell(t)
+	c.fill(DealRecords+5, 0)
+	c.command(&wire.Command{Expire: c.expiry(1)})
+	require.Zero(t, c.stats().Orphans)
+	c.command(&wire.Command{Deal: deal()})
+	require.EqualValues(t, DealRecords+5, c.stats().Orphans)
+}

@@ -293,9 +293,8 @@ func (p *runReader) streamedGrant(r *record, brief bool, room int) *wire.Grant {
 }
 
 func (s *State) stats() *wire.Stats {
-	unsettled, orphans := s.Backlog()
 	stats := &wire.Stats{
-		Sessions: uint64(len(s.sessions)), Records: uint64(len(s.records)), Orphans: uint64(unsettled + orphans),
+		Sessions: uint64(len(s.sessions)), Records: uint64(len(s.records)), Orphans: uint64(s.waiting()),
 		Fence: s.saved.Fence, Failovers: s.saved.Failovers, FailoverRecords: s.saved.FailoverRecords,
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.homes)) {

@@ -118,6 +118,8 @@ func (s *Server) stream(c *call, handler func() error) {
 	if c.request.Header.Get(heartbeatHeader) != "" {
 		heartbeats = time.Tick(heartbeatPeriod)
 	}
+	// A proxy such as nginx would otherwise hold heartbeats and events back until its buffer is full.
+	c.writer.Header().Set("X-Accel-Buffering", "no")
 	writing := false
 	runtime.ForwardResponseStream(c.Context(), s.gateway, format, c.writer, c.request, func() (proto.Message, error) {
 		if writing {
