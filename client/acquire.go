@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -380,7 +381,7 @@ func (w *waiter) send(key string) *claim {
 		firm: w.queue || w.create != nil, outcome: make(chan error, 1), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = c, s.leases[key]
-	sent := time.Now()
+	sent, began := time.Now(), clock.Present()
 	deadline := w.deadline
 	if w.patient {
 		deadline = sent.Add(s.client.timeout)
@@ -399,7 +400,7 @@ func (w *waiter) send(key string) *claim {
 				request.Renewal = c.date
 				return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
 			},
-			finisher: func(result *kestrelv1.OperationResult, err error) { c.answered(result.GetAcquire(), err, sent) },
+			finisher: func(result *kestrelv1.OperationResult, err error) { c.answered(result.GetAcquire(), err, began) },
 		},
 	}
 	s.submit(c.request, sent)
@@ -491,7 +492,7 @@ func (c *claim) awaitUndone() bool {
 }
 
 // answered takes the node's answer to the request, which was sent no earlier than the given time.
-func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent time.Time) {
+func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent clock.Instant) {
 	s := c.session
 	if err != nil {
 		if c.unanswered() {

@@ -62,7 +62,7 @@ func benchmarkLease(b *testing.B) *client.Lease {
 	if err != nil {
 		b.Fatal(err)
 	}
-	node := agreeableNode{&scriptedNode{words: make(chan *kestrelv1.RenewResponse, 1024), events: make(chan *kestrelv1.EventsResponse, 1)}}
+	node := agreeableNode{&scriptedNode{sites: map[string]string{}, words: make(chan *kestrelv1.RenewResponse, 1024), events: make(chan *kestrelv1.EventsResponse, 1)}}
 	node.events <- &kestrelv1.EventsResponse{Cursor: at(1, 1, 1), Events: []*kestrelv1.SessionEvent{{Grant: &kestrelv1.Grant{Key: key, Fence: 1}}}}
 	server := grpc.NewServer(grpc.ForceServerCodecV2(kestrelv1.Codec{}), grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))
 	kestrelv1.RegisterOwnershipServer(server, node)
@@ -87,4 +87,12 @@ func processTime(b *testing.B) time.Duration {
 		b.Fatal(err)
 	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkLeaseErr measures the check that a controller makes before each act.
+func BenchmarkLeaseErr(b *testing.B) {
+	lease := benchmarkLease(b)
+	for b.Loop() {
+		_ = lease.Err()
+	}
 }

@@ -81,7 +81,7 @@ func (l *Lease) Value() (value []byte, version uint64) {
 }
 
 // Err is nil if the controller may act as the owner now, and otherwise [ErrDoubt], [ErrRecalled],
-// [ErrLost] or [ErrReleased]. It reads the clock, so it is right even just after a pause.
+// [ErrLost] or [ErrReleased]. It reads the clock, so it is right even just after a pause or a suspend.
 func (l *Lease) Err() error {
 	l.session.mu.Lock()
 	defer l.session.unlock()
@@ -89,7 +89,7 @@ func (l *Lease) Err() error {
 }
 
 // Deadline is when the lease falls into doubt unless another renewal is confirmed. It is the zero
-// time once the lease has ended, and only then.
+// time once the lease has ended, and only then. Go's timers and comparisons of times miss a suspend, so ask again before acting.
 func (l *Lease) Deadline() time.Time {
 	l.session.mu.Lock()
 	defer l.session.unlock()
@@ -100,7 +100,7 @@ func (l *Lease) Deadline() time.Time {
 		// Its cell has yet to confirm a renewal.
 		return time.Unix(0, 0)
 	}
-	return l.line.deadline
+	return l.line.deadline.Time()
 }
 
 // Context ends when the controller must stop acting as the owner, with [Lease.Err] as its cause.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -13,21 +14,23 @@ const (
 	driftShare = 32
 	// rememberedRenewals covers the longest TTL; an older confirmation could extend nothing.
 	rememberedRenewals = 2 * uint64(limits.MaximumTTL/limits.RenewalPeriod)
+	// Timers stand still during a suspend, so a lifeline looks at the clock when it has gone unextended for lookAfter.
+	lookAfter = 5 * limits.RenewalPeriod / 4
 )
 
 // renewals remembers when the recent renewals were sent.
 type renewals struct {
 	last uint64
-	sent [rememberedRenewals]time.Time
+	sent [rememberedRenewals]clock.Instant
 }
 
-func (r *renewals) next(now time.Time) uint64 {
+func (r *renewals) next() uint64 {
 	r.last++
-	r.sent[r.last%rememberedRenewals] = now
+	r.sent[r.last%rememberedRenewals] = clock.Present()
 	return r.last
 }
 
-func (r *renewals) sentAt(sequence uint64) (time.Time, bool) {
+func (r *renewals) sentAt(sequence uint64) (clock.Instant, bool) {
 	known := sequence > 0 && sequence <= r.last && r.last-sequence < rememberedRenewals
 	return r.sent[sequence%rememberedRenewals], known
 }
@@ -36,7 +39,7 @@ func (r *renewals) sentAt(sequence uint64) (time.Time, bool) {
 // many they are. They are visited only when they fall into doubt or come out of it.
 type lifeline struct {
 	session  *Session
-	deadline time.Time
+	deadline clock.Instant
 	// alive is whether the deadline was ahead when it was last checked.
 	alive  bool
 	timer  *time.Timer
@@ -55,7 +58,7 @@ func newLifeline(s *Session) *lifeline {
 
 // check brings the leases in line with the clock.
 func (line *lifeline) check() {
-	left := time.Until(line.deadline)
+	left := line.deadline.Sub(clock.Present())
 	if alive := left > 0; alive != line.alive {
 		line.alive = alive
 		for l := range line.leases {
@@ -63,7 +66,7 @@ func (line *lifeline) check() {
 		}
 	}
 	if line.alive && line.timer == nil && len(line.leases) > 0 {
-		line.timer = time.AfterFunc(left, func() {
+		line.timer = time.AfterFunc(min(left, lookAfter), func() {
 			line.session.mu.Lock()
 			defer line.session.unlock()
 			line.timer = nil
@@ -73,7 +76,7 @@ func (line *lifeline) check() {
 }
 
 // admit readies a lifeline that nothing extends for leases with the given deadline.
-func (line *lifeline) admit(deadline time.Time) {
+func (line *lifeline) admit(deadline clock.Instant) {
 	if len(line.leases) == 0 || deadline.Before(line.deadline) {
 		line.deadline = deadline
 		if line.timer != nil && line.timer.Stop() {
@@ -84,10 +87,13 @@ func (line *lifeline) admit(deadline time.Time) {
 }
 
 // extend counts a sign of life that was sent at the given time and reached a majority.
-func (line *lifeline) extend(sent time.Time) {
+func (line *lifeline) extend(sent clock.Instant) {
 	ttl := line.session.controller.TTL
-	if deadline := sent.Add(ttl - ttl/driftShare); deadline.After(line.deadline) {
+	if deadline := sent.Add(ttl - ttl/driftShare); line.deadline.Before(deadline) {
 		line.deadline = deadline
+		if line.timer != nil && line.timer.Stop() {
+			line.timer.Reset(min(deadline.Sub(clock.Present()), lookAfter))
+		}
 		line.check()
 	}
 }

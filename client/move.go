@@ -22,7 +22,7 @@ func (s *Session) move(from *link, moveTo []string) *link {
 	go func() {
 		for sleep.For(ctx, limits.RenewalPeriod) {
 			s.mu.Lock()
-			request := s.renewal(s.renewals.next(time.Now()), true)
+			request := s.renewal(s.renewals.next(), true)
 			s.unlock()
 			for _, n := range []*node{from.node, from.guestOf} {
 				if n != nil {

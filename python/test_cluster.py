@@ -1,6 +1,8 @@
 """Tests against a running cluster: KESTREL_HTTP is a node's HTTP address and KESTREL_HOME a home."""
 
 import os
+import sys
+import threading
 import time
 import unittest
 import warnings
@@ -44,6 +46,20 @@ class ClusterTest(ClusterCase):
         self.assertRaises(kestrel.Fenced, self.client.put, self.key, b"late", lease.fence)
         changes = self.client.watch(self.key, after=0)
         self.assertEqual(next(c for c in changes if c.kind == "PUT").record.value, b"\xff\x00")
+
+    @unittest.skipUnless(sys.platform == "linux", "names Linux's clocks")
+    def test_a_suspend_counts_against_a_lease(self) -> None:
+        session = self.session("sleeper")
+        lease = session.acquire(self.key)
+        read = time.clock_gettime
+
+        def after_a_suspend(clock: int) -> float:
+            leapt = clock == time.CLOCK_BOOTTIME and threading.current_thread() is threading.main_thread()
+            return read(clock) + 60 * leapt
+
+        self.assertTrue(lease.held)
+        with mock.patch("time.clock_gettime", after_a_suspend):
+            self.assertFalse(lease.held)
 
     def test_the_queue_gets_the_last_value(self) -> None:
         first = self.session("first").acquire(self.key)

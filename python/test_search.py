@@ -21,7 +21,7 @@ class LastCutTest(unittest.TestCase):
             clock.monotonic.return_value += 0.25
             return build(*fields)
 
-        with mock.patch.object(client, "time", clock), mock.patch.object(client, "Host", slowly):
+        with mock.patch.multiple(client, time=clock, now=clock.monotonic, Host=slowly):
             answer = kestrel.Client.search(asker, "")
         self.assertEqual([host.id for host in answer.hosts], ["young"])
         self.assertGreaterEqual(answer.hosts[0].age_ms, 500)

@@ -1,9 +1,9 @@
 """An acquire that has not returned."""
 
 import secrets
-import time
 from dataclasses import dataclass, field
 
+from .clock import now
 from .lease import Attachment, Lease
 from .transport import Message
 
@@ -61,7 +61,7 @@ class Claim:
         if any(lease.lost or lease.recalled and not self.firm for lease in self.leases):
             return None
         self.lease.mates = self.mates
-        return self.lease if time.monotonic() < self.lease._deadline else None
+        return self.lease if now() < self.lease._deadline else None
 
     def over(self) -> bool:
         """Whether no lease will come of the request."""

@@ -7,6 +7,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
+from .clock import now
 from .errors import Refused, Unknown
 from .identity import Identity
 from .transport import Message, Transport
@@ -150,10 +151,10 @@ class Client:
 
         Unless the report is the last, the node expects another each second, and flags the site if none comes.
         """
-        measured = time.monotonic()
+        measured = now()
         clock = self.transport.call("HostSearch/Report", {})["clock"]
         # The reading is younger than the values by as much as the node kept us waiting.
-        clock["microseconds"] = int(clock["microseconds"]) - int((time.monotonic() - measured) * 1e6 * _DRIFT)
+        clock["microseconds"] = int(clock["microseconds"]) - int((now() - measured) * 1e6 * _DRIFT)
         hosts = [{"id": host, "attrs": dict(attrs), "labels": dict(labels or {}), "last": last}]
         if not self.transport.call("HostSearch/Report", {"clock": clock, "hosts": hosts})["accepted"]:
             # Its values are dropped, but it announces or retires the host all the same.
@@ -161,7 +162,7 @@ class Client:
 
     def search(self, query: str, limit: int = 0) -> Answer:
         """Find hosts whose reports match and are at most 5 s old when this returns."""
-        sent = time.monotonic()
+        sent = now()
         request = {"query": query, "limit": limit, "date_us": int(time.time() * 1e6)}
         pages = list(self.transport.stream("HostSearch/Search", request))
         if not pages or "summary" not in pages[-1]:
@@ -182,12 +183,12 @@ class Client:
         # The cut of a long answer takes time too, so it is made as of a moment that it must not outlast.
         allowance_ms = 1 + len(found) * _CUT_MS_PER_HOST
         while True:
-            elapsed_ms = (time.monotonic() - sent) * 1000 + allowance_ms
+            elapsed_ms = (now() - sent) * 1000 + allowance_ms
             for host, age_ms in zip(found, ages, strict=True):
                 object.__setattr__(host, "age_ms", age_ms + elapsed_ms * _DRIFT)
             hosts = [host for host in found if host.age_ms <= _FRESH_MS]
             missing = {host.site for host in found if host.age_ms > _FRESH_MS}
-            if (time.monotonic() - sent) * 1000 <= elapsed_ms:
+            if (now() - sent) * 1000 <= elapsed_ms:
                 break
             allowance_ms *= 2
         stale = [place for place, age_ms in places if age_ms + elapsed_ms * _DRIFT > _COVERED_MS]

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
+from .clock import now
 from .errors import Error, Fenced, NotFound, Unknown, VersionMismatch
 from .transport import Message, cut_short
 
@@ -67,7 +68,7 @@ class Lease:
             return False
         # Without the lock this could read the deadline of an attachment that the lease has just left.
         with self._session._changed:
-            return not self.lost and not self.recalled and time.monotonic() < self._deadline
+            return not self.lost and not self.recalled and now() < self._deadline
 
     @property
     def _deadline(self) -> float:

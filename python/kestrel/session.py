@@ -18,6 +18,7 @@ from http.client import HTTPConnection
 
 from .claim import Claim
 from .client import Client
+from .clock import now
 from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
 from .lease import Attachment, Lease
 from .stall import Stall
@@ -195,7 +196,7 @@ class Session:
 
     def _attempt(self, claim: Claim, deadline: float | None) -> Lease | None:
         """Return the lease once it is held, and forget the claim. None says that it has come to nothing."""
-        sent = time.monotonic()
+        sent = now()
         with self._stall.acquiring():
             answer = self._call(
                 "Acquire", key=claim.key, request_id=claim.id, renewal=claim.date, **claim.terms
@@ -324,7 +325,7 @@ class Session:
             with suppress(Error), closing(self._transport.connect(self._ttl / 2)) as connection:
                 while not self._closed.is_set():
                     sequence = self._sequence = self._sequence + 1
-                    sent[sequence] = time.monotonic()
+                    sent[sequence] = now()
                     sent.pop(sequence - _REMEMBERED_RENEWALS, None)
                     request = {"session": self._token, "sequence": sequence}
                     if self._stall.check():
@@ -332,7 +333,7 @@ class Session:
                     answer = call_on(connection, "Ownership/Renew", request)
                     self._stall.renewed()
                     self._confirm(answer["confirmations"], sent)
-                    age = time.monotonic() - sent[sequence]
+                    age = now() - sent[sequence]
                     self._closed.wait(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))
             self._stall.stumble()
             self._closed.wait(self._renewal_period)

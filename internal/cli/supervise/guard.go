@@ -17,7 +17,8 @@ const (
 	// haltLead is how long before the lease's deadline the guard sets out to pause the program.
 	haltLead = 25 * time.Millisecond
 	// sweepInterval is how often a paused program is paused again, in case a process was being born,
-	// and how often the guard looks whether a program that is stopping has gone.
+	// and how often the guard looks at a program that runs: it may have gone, or the machine have been
+	// suspended, which stops timers.
 	sweepInterval = 20 * time.Millisecond
 )
 
@@ -93,14 +94,12 @@ func (g *guard) run(orders <-chan order) {
 	deaths := make(chan os.Signal, 1)
 	signal.Notify(deaths, syscall.SIGCHLD)
 	for {
-		wait := g.until - now()
+		wait := min(g.until-now(), sweepInterval)
 		switch {
 		case !g.started:
 			wait = math.MaxInt64
 		case g.paused:
 			wait = sweepInterval
-		case g.stopping:
-			wait = min(wait, sweepInterval)
 		}
 		select {
 		case o, holderLives := <-orders:

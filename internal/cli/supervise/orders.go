@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // firstPrivateFile is above the descriptors that scripts name, which the program must get unchanged.
@@ -31,14 +33,8 @@ type outcome struct {
 	Failure string
 }
 
-// now reads a clock that all processes share and nobody sets.
-func now() time.Duration {
-	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading); err != nil {
-		panic(err)
-	}
-	return time.Duration(reading.Nano())
-}
+// now reads a clock that all processes share, nobody sets, and a suspend does not stop.
+func now() time.Duration { return time.Duration(clock.Now()) }
 
 // bequeath returns a private descriptor of a file, which the processes started from now on inherit.
 func bequeath(file *os.File) (int, error) {
