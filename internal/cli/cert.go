@@ -176,7 +176,7 @@ func certRevokeCommand() *cobra.Command {
 			for _, cert := range revoked {
 				fmt.Fprintf(command.OutOrStdout(), "Revoked %s.\n", pki.Serial(cert))
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Copy %s to every site and, if that was a node's, to every client: each enforces it within seconds, and not before.\n",
+			fmt.Fprintf(command.OutOrStdout(), "Copy %s to any site, which passes it on within seconds, and, if that was a node's, to every client. Until then nothing changes.\n",
 				pki.FilesIn(dir.Authority()).Revoked)
 			return nil
 		},

@@ -34,6 +34,7 @@ var parts = []func(*Node) error{
 	(*Node).startHealth,
 	(*Node).startRoutes,
 	(*Node).startMaps,
+	(*Node).startCertificates,
 
 	(*Node).startReplicas,
 
@@ -76,6 +77,7 @@ type Node struct {
 	leave      func()
 	transport  *transport.Transport
 	membership *membership
+	keyring    *pki.Keyring
 	gate       *pki.Gate
 	ports      ports
 	codec      gateway.Codec

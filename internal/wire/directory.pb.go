@@ -1374,7 +1374,12 @@ type DirectoryMessage struct {
 	// The swap is answered only once the receiver's maps are on its disk.
 	Save bool `protobuf:"varint,11,opt,name=save,proto3" json:"save,omitempty"`
 	// In a swap's answer: the sender has run long enough to have current maps, or has them from one that has.
-	Settled       bool `protobuf:"varint,12,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,12,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The version of the sender's lists of revoked certificates, which it gives in every message of the maps' gossip.
+	RevocationsVersion uint64 `protobuf:"fixed64,90,opt,name=revocations_version,json=revocationsVersion,proto3" json:"revocations_version,omitempty"`
+	WantRevocations    bool   `protobuf:"varint,91,opt,name=want_revocations,json=wantRevocations,proto3" json:"want_revocations,omitempty"`
+	// The signed lists, in PEM.
+	Revocations   []byte `protobuf:"bytes,92,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1496,27 @@ func (x *DirectoryMessage) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *DirectoryMessage) GetRevocationsVersion() uint64 {
+	if x != nil {
+		return x.RevocationsVersion
+	}
+	return 0
+}
+
+func (x *DirectoryMessage) GetWantRevocations() bool {
+	if x != nil {
+		return x.WantRevocations
+	}
+	return false
+}
+
+func (x *DirectoryMessage) GetRevocations() []byte {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 // Probe asks whether a site is up, and for the status of its replica of a group if one is named.
@@ -1943,7 +1969,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04maps\x18\x02 \x03(\fR\x04maps\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xdb\x03\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xd9\x04\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +
@@ -1957,7 +1983,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04swap\x18\n" +
 	" \x01(\x06R\x04swap\x12\x12\n" +
 	"\x04save\x18\v \x01(\bR\x04save\x12\x18\n" +
-	"\asettled\x18\f \x01(\bR\asettled\x1a;\n" +
+	"\asettled\x18\f \x01(\bR\asettled\x12/\n" +
+	"\x13revocations_version\x18Z \x01(\x06R\x12revocationsVersion\x12)\n" +
+	"\x10want_revocations\x18[ \x01(\bR\x0fwantRevocations\x12 \n" +
+	"\vrevocations\x18\\ \x01(\fR\vrevocations\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbf\x01\n" +

@@ -69,6 +69,11 @@ func readBlocks[T any](path, blockType string, parse func([]byte) (T, error)) ([
 	if err != nil {
 		return nil, err
 	}
+	return parseBlocks(path, data, blockType, parse)
+}
+
+// parseBlocks names the data's source in its errors.
+func parseBlocks[T any](source string, data []byte, blockType string, parse func([]byte) (T, error)) ([]T, error) {
 	var parsed []T
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != blockType {
@@ -76,12 +81,12 @@ func readBlocks[T any](path, blockType string, parse func([]byte) (T, error)) ([
 		}
 		value, err := parse(block.Bytes)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, fmt.Errorf("%s: %w", source, err)
 		}
 		parsed = append(parsed, value)
 	}
 	if len(parsed) == 0 {
-		return nil, fmt.Errorf("%s holds no PEM block of type %s", path, blockType)
+		return nil, fmt.Errorf("%s holds no PEM block of type %s", source, blockType)
 	}
 	return parsed, nil
 }

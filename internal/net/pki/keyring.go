@@ -53,8 +53,10 @@ type Keyring struct {
 
 type trust struct {
 	pool        *x509.CertPool
-	authorities map[string]bool
-	revoked     map[string]bool
+	authorities []*x509.Certificate
+	// revoked also has the certificates whose lists can no longer be passed on, as their authority is retired.
+	revoked map[string]bool
+	signed  *Revocations
 }
 
 // Proof is what a handshake established: enough to ask later whether it still holds.
@@ -112,18 +114,37 @@ func (k *Keyring) loadTrust() error {
 	if err != nil {
 		return err
 	}
-	next := &trust{pool: poolOf(authorities), authorities: map[string]bool{}, revoked: map[string]bool{}}
-	for _, authority := range authorities {
-		next.authorities[string(authority.SubjectKeyId)] = true
-	}
-	// An older list that is copied over a newer one brings no certificate back.
+	k.extendTrust(authorities, lists)
+	return nil
+}
+
+// extendTrust adds lists to those that the keyring has had, so that an older one brings no certificate back.
+func (k *Keyring) extendTrust(authorities []*x509.Certificate, lists []*x509.RevocationList) {
+	next := &trust{pool: poolOf(authorities), authorities: authorities, revoked: map[string]bool{}}
 	if previous := k.trust.Load(); previous != nil {
 		maps.Copy(next.revoked, previous.revoked)
+		lists = slices.Concat(lists, previous.signed.lists)
 	}
-	for _, list := range lists {
-		addSerials(next.revoked, list)
-	}
+	next.signed = gather(authorities, lists...)
+	maps.Copy(next.revoked, next.signed.serials)
 	k.trust.Store(next)
+}
+
+// Revocations returns what the keyring can pass on to another's [Keyring.Learn].
+func (k *Keyring) Revocations() *Revocations { return k.trust.Load().signed }
+
+// Learn takes those of some encoded lists that a trusted authority has signed, and fails if there are
+// others. It must not run beside another Learn or a Reload.
+func (k *Keyring) Learn(encoded []byte) error {
+	lists, err := parseBlocks("the text", encoded, revokedBlock, x509.ParseRevocationList)
+	if err != nil {
+		return err
+	}
+	authorities := k.trust.Load().authorities
+	k.extendTrust(authorities, lists)
+	if slices.ContainsFunc(lists, func(list *x509.RevocationList) bool { return !signedByAny(list, authorities) }) {
+		return fmt.Errorf("a list was signed by no authority in %s", k.files.CA)
+	}
 	return nil
 }
 
@@ -187,5 +208,6 @@ func (k *Keyring) expect(cert *x509.Certificate, site string) error {
 // Trusts reports whether the certificate behind a proof is still unrevoked, and its authority still trusted.
 func (k *Keyring) Trusts(proof Proof) bool {
 	current := k.trust.Load()
-	return current.authorities[proof.authority] && !current.revoked[proof.serial]
+	issued := func(authority *x509.Certificate) bool { return string(authority.SubjectKeyId) == proof.authority }
+	return slices.ContainsFunc(current.authorities, issued) && !current.revoked[proof.serial]
 }

@@ -92,7 +92,7 @@ func (a *Authority) writeRevoked(number *big.Int, entries []x509.RevocationListE
 func readRevocationLists(path string, authorities []*x509.Certificate) ([]*x509.RevocationList, error) {
 	lists, err := readBlocks(path, revokedBlock, x509.ParseRevocationList)
 	for _, list := range lists {
-		if !slices.ContainsFunc(authorities, func(ca *x509.Certificate) bool { return list.CheckSignatureFrom(ca) == nil }) {
+		if !signedByAny(list, authorities) {
 			return nil, fmt.Errorf("%s was not signed by this cluster's authority", path)
 		}
 	}

@@ -31,6 +31,8 @@ const (
 // that asks for it, so no directory serves the fleet and an idle node sends one datagram per period.
 // Swaps over TCP make up for neighbours that are down and datagrams that are lost.
 type Gossip struct {
+	Revocations *Revocations
+
 	site     string
 	network  transport.Network
 	cache    *Cache
@@ -49,6 +51,8 @@ type Gossip struct {
 // NewGossip returns gossip that starts with Run and is fed by Receive.
 func NewGossip(site string, network transport.Network, cache *Cache, fleet func() *topology.Topology) *Gossip {
 	return &Gossip{
+		Revocations: newRevocations(),
+
 		site: site, network: network, cache: cache, topology: fleet, news: cache.Watch(),
 		wanted: map[uint64]time.Time{}, swaps: map[uint64]chan *wire.DirectoryMessage{}, heardAt: time.Now(), settledAt: time.Now().Add(deafAfter),
 	}
@@ -91,6 +95,8 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 			if announce = true; !sameOutline(onDisk, g.cache.Atlas()) {
 				save()
 			}
+		case <-g.Revocations.news:
+			announce = true
 		case <-timer.C:
 			announce = false
 			timer.Reset(sleep.ToBeat(comparePeriod))
@@ -125,6 +131,7 @@ func newerThan(atlas directory.Atlas, versions map[uint64]uint64) []*wire.Map {
 }
 
 func (g *Gossip) send(to string, lane transport.Lane, message *wire.DirectoryMessage) bool {
+	message.RevocationsVersion = g.Revocations.version()
 	return g.network.Send(to, lane, transport.KindDirectory, wire.Encode(message))
 }
 
@@ -134,6 +141,7 @@ func (g *Gossip) sendVersions(to string, answer bool) {
 
 // Receive handles the versions, wants, maps and swaps in a message.
 func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
+	g.receiveRevocations(from, message)
 	if len(message.Maps) > 0 {
 		g.cache.Learn(message.Maps...)
 		g.mu.Lock()
@@ -162,7 +170,8 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 	if want, lane := g.missing(atlas, message.Versions); len(want) > 0 {
 		g.send(from, lane, &wire.DirectoryMessage{Want: want})
 	}
-	if !message.Answer && len(newerThan(atlas, message.Versions)) > 0 {
+	ahead := len(newerThan(atlas, message.Versions)) > 0 || g.Revocations.version() > message.RevocationsVersion
+	if ahead && !message.Answer {
 		g.sendVersions(from, true)
 	}
 }

@@ -149,6 +149,7 @@ func (g *Gossip) receiveSwap(from string, message *wire.DirectoryMessage) {
 		atlas := g.cache.Atlas()
 		g.send(from, transport.LaneRequest, &wire.DirectoryMessage{
 			Swap: message.Swap, Answer: true, Settled: settled, Versions: versionsOf(atlas), Maps: newerThan(atlas, message.Versions),
+			Revocations: g.Revocations.beyond(message.RevocationsVersion),
 		})
 	}
 	switch {
