@@ -77,7 +77,7 @@ class ScriptedSession(kestrel.Session):
 class MoveTest(unittest.TestCase):
     def setUp(self) -> None:
         self.now = 1.0
-        clock = mock.patch("time.monotonic", lambda: self.now)
+        clock = mock.patch.multiple(time, monotonic=lambda: self.now, clock_gettime=lambda _: self.now)
         clock.start()
         self.addCleanup(clock.stop)
         self.session = ScriptedSession()

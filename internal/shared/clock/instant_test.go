@@ -38,7 +38,7 @@ func TestACountEndsWhenTheDateLeaps(t *testing.T) {
 
 func BenchmarkReadings(b *testing.B) {
 	for name, read := range map[string]func(){
-		"Go's": func() { time.Now() }, "Present": func() { Present() }, "Now": func() { Now() },
+		"Go's": func() { _ = time.Now() }, "Present": func() { Present() }, "Now": func() { Now() },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
