@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"os"
+	"os/signal"
 	"slices"
 	"syscall"
 	"time"
@@ -99,6 +100,19 @@ func (f *family) reap() (empty bool) {
 			f.status = &status
 		}
 	}
+}
+
+// reapUntil collects children until a certain one has ended. The others are strangers' orphans as a rule,
+// which come to a container's first process.
+func (f *family) reapUntil(child int) syscall.WaitStatus {
+	deaths := make(chan os.Signal, 1)
+	signal.Notify(deaths, syscall.SIGCHLD)
+	defer signal.Stop(deaths)
+	f.program = child
+	for f.reap(); f.status == nil; f.reap() {
+		<-deaths
+	}
+	return *f.status
 }
 
 // killAll returns when the family is gone. It waits for members that it has no right to kill.

@@ -39,6 +39,7 @@ func NotifyContext(ctx context.Context, signals ...os.Signal) (context.Context, 
 type guard struct {
 	*family
 	argv, environment []string
+	outcomes          *os.File
 	// until is when the program must be paused, and killAt, once it is stopping, when it is killed.
 	until, killAt             time.Duration
 	started, paused, stopping bool
@@ -61,7 +62,7 @@ func Guard(ordersArgument, outcomesArgument string) error {
 	// A service manager signals every process. Only the holder acts on that.
 	_, restore := NotifyContext(context.Background(), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT)
 	defer restore()
-	g := &guard{family: adopt()}
+	g := &guard{family: adopt(), outcomes: to}
 	g.run(readOrders(from))
 	g.killAll()
 	result := outcome{Failure: g.failure}
@@ -171,7 +172,7 @@ func (g *guard) start() bool {
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	command.Env = append(os.Environ(), g.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := startTied(command); err != nil {
+	if err := startTied(command, g.outcomes); err != nil {
 		g.failure = err.Error()
 		return false
 	}

@@ -110,13 +110,17 @@ func New(argv []string, environment ...string) (*Program, error) {
 
 // await returns the program's result once nothing is left of it.
 func await(guard *exec.Cmd, outcomes *os.File, strays *family) error {
+	var ended error
+	if status := strays.reapUntil(guard.Process.Pid); status != 0 {
+		ended = ExitError{status}
+	}
 	var result outcome
 	unheard := gob.NewDecoder(outcomes).Decode(&result)
-	ended := guard.Wait()
 	switch {
 	case unheard != nil:
 		strays.killAll()
-		return fmt.Errorf("the command was killed because its guard ended: %w", cmp.Or(ended, unheard))
+		//nolint:errorlint // The guard's exit code must not pass for the program's.
+		return fmt.Errorf("the command was killed because its guard ended: %v", cmp.Or(ended, unheard))
 	case result.Failure != "":
 		return errors.New(result.Failure)
 	case result.Status != 0:

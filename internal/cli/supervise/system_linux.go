@@ -41,7 +41,7 @@ func childFinder() func(parent int) []int {
 // startTied starts a command whose process group the kernel kills when this process dies, which
 // covers the death of the guard and the holder together. This process alone has both ends of a pipe,
 // each set to raise SIGKILL in that group when the other closes, so the program can undo nothing.
-func startTied(command *exec.Cmd) error {
+func startTied(command *exec.Cmd, _ *os.File) error {
 	var ends [2]int
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
 		return err

@@ -14,5 +14,12 @@ func adoptOrphans() {}
 
 func childFinder() func(parent int) []int { return scanProcesses() }
 
-// startTied has no means outside Linux to end the program when this process dies.
-func startTied(command *exec.Cmd) error { return command.Start() }
+// tie must stay open for as long as this process lives.
+var tie *os.File
+
+// startTied starts a command whose process group is killed when this process dies. The holder hears of
+// that death, by the end of the outcomes, only afterwards.
+func startTied(command *exec.Cmd, outcomes *os.File) (err error) {
+	tie, err = startWatched(command, outcomes)
+	return err
+}
