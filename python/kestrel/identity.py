@@ -1,6 +1,7 @@
 """An identity's folder, as `kestrel cert issue` writes it, and connections that follow it."""
 
 import http.client
+import math
 import os
 import re
 import ssl
@@ -10,10 +11,13 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from .clock import now
 from .errors import Invalid
 
 _FILES = ("ca.crt", "ca.crl", "tls.crt", "tls.key")
 _SEQUENCE = 0x30
+# Each look at a file gives up the interpreter's lock, and must then wait behind every computing thread.
+_LOOK_SECONDS = 0.5
 
 
 class _Loaded(NamedTuple):
@@ -30,6 +34,7 @@ class Identity:
         self._folder = Path(folder)
         self._loaded: _Loaded | None = None
         self._revoked: set[int] = set()
+        self._looked = -math.inf
         try:
             self.context()
         except OSError as error:
@@ -61,14 +66,21 @@ class Identity:
             loaded = self._loaded = _Loaded(state, context, pair)
         return loaded.context
 
+    def recent_context(self) -> ssl.SSLContext:
+        """As context, but for the files as they were up to half a second ago."""
+        if self._loaded is not None and now() - self._looked < _LOOK_SECONDS:
+            return self._loaded.context
+        self._looked = now()
+        return self.context()
+
     def revokes(self, serial: int) -> bool:
         with suppress(OSError):
-            self.context()
+            self.recent_context()
         return serial in self._revoked
 
 
 class IdentityConnection(http.client.HTTPSConnection):
-    """Sends nothing to a revoked node, and makes no request under files that have been replaced."""
+    """Sends nothing to a revoked node, and makes no request under files that were replaced a second ago."""
 
     def __init__(self, address: str, timeout: float, identity: Identity) -> None:
         # Only connect sets a context that is used.
@@ -87,7 +99,7 @@ class IdentityConnection(http.client.HTTPSConnection):
     ) -> None:
         # While a file is half copied, no new connection could take this one's place.
         with suppress(OSError):
-            if self._identity.context() is not self._context:
+            if self._identity.recent_context() is not self._context:
                 self.close()
         if self.sock:
             self.check_node()
