@@ -209,6 +209,24 @@ func TestAFailedAcquireDoesNotComeBackByFailback(t *testing.T) {
 	})
 }
 
+func TestAFailbackThatArrivesAfterTheCancelsAnswerIsNotBelieved(t *testing.T) {
+	play(t, client.Controller{Pool: "pool", Failback: true}, []string{"a:1"}, func(s *scene) {
+		outcome := s.tryAcquire()
+		acquire := s.a.next()
+		s.is(<-outcome, client.ErrUnknown)
+		s.cancelOf(acquire).answer(&kestrelv1.OperationResult{Late: true, ReturnedFence: 9})
+		time.Sleep(time.Minute)
+		s.a.push(at(1, 10, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 9}})
+		s.told()
+		release := s.a.next()
+		s.holds(release.GetRelease().GetFence() == 9, "the grant was kept")
+		release.succeed()
+
+		s.a.push(at(1, 10, 2), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 10}})
+		s.told(client.Granted)
+	})
+}
+
 func TestADeleteOfUnknownOutcomeLeavesTheRecordToItsPool(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()
@@ -235,41 +253,6 @@ func TestARequestForAnInheritedLeaseTellsTheCellOnce(t *testing.T) {
 	})
 }
 
-func TestARequestDoesNotWaitBehindItsSessionsPlaceInTheQueue(t *testing.T) {
-	play(t, client.Controller{Pool: "p"}, []string{"a:1"}, func(s *scene) {
-		queued := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
-		first := s.a.next()
-		first.queue(at(1, 10, 0))
-		s.a.locked(func() { s.a.readable = true })
-		_, err := s.session.Create(s.Context(), key, nil)
-		s.is(err, client.ErrExists)
-
-		ask := func(ctx context.Context) (<-chan error, request) {
-			outcome := start(func() error { _, err := s.session.Request(ctx, key); return err })
-			recall := s.a.next()
-			s.holds(recall.GetAcquire().GetRecallFor() == first.GetAcquire().RequestId, "the node got %v", recall.Operation)
-			return outcome, recall
-		}
-
-		outcome, recall := ask(s.Context())
-		recall.fail(kestrelv1.Failure_HELD)
-		s.is(<-outcome, client.ErrHeld)
-
-		ctx, giveUp := context.WithCancel(s.Context())
-		outcome, recall = ask(ctx)
-		giveUp()
-		s.is(<-outcome, client.ErrUnknown)
-		recall.succeed()
-
-		outcome, recall = ask(s.Context())
-		recall.succeed()
-		s.a.expectNothing()
-		s.a.push(at(1, 10, 1), bundled(key, 7, first.GetAcquire().RequestId, false))
-		s.is(<-outcome, nil)
-		s.is(<-queued, nil)
-	})
-}
-
 func TestACreateAsksTheCellWhetherARecordThatItsSessionWaitsForExists(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		queued := start(func() error { _, err := s.session.Acquire(s.Context(), key, client.IfExists()); return err })
@@ -283,113 +266,6 @@ func TestACreateAsksTheCellWhetherARecordThatItsSessionWaitsForExists(t *testing
 		outcome := start(create)
 		time.Sleep(time.Second)
 		s.holds(len(outcome) == 0 && len(queued) == 0, "a call has ended before the session heard of the delete")
-	})
-}
-
-func TestARequestThatSharesAPlaceIsToldOfADelete(t *testing.T) {
-	for name, test := range map[string]struct {
-		ifExists       bool
-		before, after  uint64
-		acquire, wants error
-	}{
-		"the acquire creates it anew": {before: 3, wants: client.ErrNotFound},
-		"the acquire fails too":       {ifExists: true, before: 3, acquire: client.ErrNotFound, wants: client.ErrNotFound},
-		"it was never written":        {},
-		"it is not deleted":           {before: 3, after: 3},
-	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, client.Controller{Pool: "p"}, []string{"a:1"}, func(s *scene) {
-				var options []client.AcquireOption
-				if test.ifExists {
-					options = append(options, client.IfExists())
-				}
-				s.a.locked(func() { s.a.readable, s.a.version = true, test.before })
-				queued := start(func() error { _, err := s.session.Acquire(s.Context(), key, options...); return err })
-				first := s.a.next()
-				first.queue(at(1, 10, 0))
-				outcome := start(func() error { _, err := s.session.Request(s.Context(), key); return err })
-				s.a.next().succeed()
-				event := first.grantEvent(7)
-				if event.Grant.Version = test.after; test.ifExists {
-					event.Kind, event.Grant.Deleted = kestrelv1.SessionEvent_REVOKED, true
-				}
-				if s.a.push(at(1, 10, 1), event); test.ifExists {
-					s.a.next().fail(kestrelv1.Failure_NOT_FOUND)
-				}
-				s.is(<-queued, test.acquire)
-				s.is(<-outcome, test.wants)
-			})
-		})
-	}
-}
-
-func TestAnAcquireIfExistsBehindAnotherOfItsSessionIsToldOfADelete(t *testing.T) {
-	for after, want := range map[uint64]error{0: client.ErrNotFound, 3: nil} {
-		playAlone(t, func(s *scene) {
-			s.a.locked(func() { s.a.readable, s.a.version = true, 3 })
-			queued := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
-			first := s.a.next()
-			first.queue(at(1, 10, 0))
-			outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key, client.IfExists()); return err })
-			s.a.expectNothing()
-			event := first.grantEvent(7)
-			event.Grant.Version = after
-			s.a.push(at(1, 10, 1), event)
-			s.is(<-queued, nil)
-			s.is(<-outcome, want)
-		})
-	}
-}
-
-func TestASecondAcquireKeepsThePlaceOfOneThatGivesUp(t *testing.T) {
-	for _, granted := range []bool{true, false} {
-		playAlone(t, func(s *scene) {
-			acquire := func() (<-chan error, context.CancelFunc) {
-				ctx, cancel := context.WithCancel(s.Context())
-				return start(func() error { _, err := s.session.Acquire(ctx, key); return err }), cancel
-			}
-			first, stopFirst := acquire()
-			place := s.a.next()
-			place.queue(at(1, 10, 0))
-			second, stopSecond := acquire()
-			defer stopSecond()
-			s.a.expectNothing()
-			stopFirst()
-			s.is(<-first, client.ErrRefused)
-			s.a.expectNothing()
-			if granted {
-				s.a.push(at(1, 10, 1), place.grantEvent(7))
-				s.is(<-second, nil)
-				return
-			}
-			stopSecond()
-			cancel := s.a.next()
-			s.holds(cancel.GetCancel().GetRequestId() == place.GetAcquire().GetRequestId(), "the place was not given up: %v", cancel)
-			cancel.succeed()
-			s.is(<-second, client.ErrRefused)
-		})
-	}
-}
-
-// This is a known issue: the first one's place would grant the record without the second one's label.
-func TestASecondAcquireWithOtherOptionsStillLosesThePlace(t *testing.T) {
-	playAlone(t, func(s *scene) {
-		ctx, stopFirst := context.WithCancel(s.Context())
-		defer stopFirst()
-		first := start(func() error { _, err := s.session.Acquire(ctx, key); return err })
-		place := s.a.next()
-		place.queue(at(1, 10, 0))
-		second := start(func() error { _, err := s.session.Acquire(s.Context(), key, client.InBundle("label")); return err })
-		s.a.expectNothing()
-		stopFirst()
-		cancel := s.a.next()
-		s.holds(cancel.GetCancel().GetRequestId() == place.GetAcquire().GetRequestId(), "the place was kept: %v", cancel)
-		cancel.succeed()
-		s.is(<-first, client.ErrRefused)
-		anew := s.a.next()
-		s.holds(anew.GetAcquire().GetQueue() && anew.GetAcquire().GetBundle() == "label", "the second did not queue anew: %v", anew)
-		anew.grant(7, at(1, 10, 0))
-		s.is(<-second, nil)
 	})
 }
 

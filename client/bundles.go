@@ -145,7 +145,7 @@ func (s *Session) takeLot(a *attachment) {
 	a.lot = nil
 	askers := map[uint64]*claim{}
 	for _, grant := range lot {
-		if c := s.claims[grant.Key]; c != nil && c.awaits(grant.RequestId) {
+		if c := s.awaiting(grant.Key, grant.RequestId); c != nil {
 			askers[c.id] = c
 		}
 		if l := s.leases[grant.Key]; l != nil && grant.Recalled && l.fence == Fence(grant.Fence) {

@@ -38,8 +38,8 @@ type Client struct {
 	// scoutKey the last key that a session gave it to try that with.
 	returning bool
 	scoutKey  string
-	// firstSite is the site of the first listed node, once that has opened a session.
-	firstSite string
+	// These are what the topology says of the first listed node, once that has opened a session.
+	firstSite, firstAddress string
 	// reached is whether any node has ever accepted a connection.
 	reached bool
 	// reader, if set, has served reads that the current node did not.

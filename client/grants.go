@@ -54,11 +54,7 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool)
 
 // granted takes a grant from the stream or from the answer to an acquire.
 func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
-	asker := s.claims[grant.GetKey()]
-	if asker != nil && !asker.awaits(grant.GetRequestId()) {
-		asker = nil
-	}
-	s.take(a, grant, asker)
+	s.take(a, grant, s.awaiting(grant.GetKey(), grant.GetRequestId()))
 }
 
 // take makes a lease of a grant, for the claim that asked for it or its bundle, if any.
@@ -78,21 +74,22 @@ func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 		l.drop()
 	}
 
-	c, asked := s.claims[grant.GetKey()], asker != nil
 	if !s.wants(grant, asker) {
 		s.refuse(grant)
 		return
 	}
 	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, epoch: grant.Epoch, pushed: grant.RequestId == 0, value: slices.Clip(grant.Value), version: grant.Version}
 	s.leases[l.key] = l
+	delete(s.returned, l.key)
 	l.enterBundle()
-	if asked {
+	if asker != nil {
 		asker.hide(l)
 	} else {
 		s.emit(Granted, l)
 	}
-	if c != nil && c != asker && c.line != nil {
-		c.restart()
+	if asker == nil || asker.key != l.key {
+		// The cell would have answered a claim that it had in the queue.
+		s.restartQueued(l.key)
 	}
 	// To join may reveal the lease, and its recalled mates must not leave without it.
 	l.recallDue = grant.Recalled
@@ -117,25 +114,42 @@ func (s *Session) wants(grant *kestrelv1.Grant, asker *claim) bool {
 	}
 	// An unknown lease that comes as recalled or repeated may be one that was just released or lost,
 	// so it must never be believed.
-	return grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated() && !s.claims[grant.GetKey()].shuns()
+	return grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated() && !s.fromFailedClaim(grant)
 }
 
 func (s *Session) revoked(ended *kestrelv1.Grant) {
 	key, fence := ended.GetKey(), Fence(ended.GetFence())
-	if c := s.claims[key]; c != nil && ended.GetDeleted() && c.awaits(ended.RequestId) {
-		c.refused = true
-		c.conclude(failf(ErrNotFound, "%q was deleted", key))
-	} else if c != nil && c.id == ended.GetRequestId() && !c.terms.recall {
-		// The acquire keeps its place, and the requests that have used it ask again.
-		c.recalls = false
-		c.unheeded++
-	} else if l := s.leases[key]; l != nil && l.fence == fence {
+	if ended.GetRequestId() != 0 {
+		switch c := s.awaiting(key, ended.RequestId); {
+		case c == nil:
+		case ended.Deleted:
+			c.refused = true
+			c.conclude(failf(ErrNotFound, "%q was deleted", key))
+		case c.unanswered():
+			c.revoked = max(c.revoked, fence)
+		default:
+			c.restart()
+		}
+		return
+	}
+	// The stream shows no grant that has been revoked, so a claim's turn may have come and gone.
+	s.restartQueued(key)
+	if l := s.leases[key]; l != nil && l.fence == fence {
 		l.drop()
-	} else if c := s.claims[key]; c != nil && c.unanswered() {
-		c.revoked = max(c.revoked, fence)
-	} else if c != nil && c.line != nil {
-		// The stream shows no grant that has been revoked, so the claim's turn may have come and gone.
-		c.restart()
+		return
+	}
+	for _, c := range s.claims[key] {
+		if c.unanswered() {
+			c.revoked = max(c.revoked, fence)
+		}
+	}
+}
+
+func (s *Session) restartQueued(key string) {
+	for _, c := range s.claims[key] {
+		if c.line != nil {
+			c.restart()
+		}
 	}
 }
 
@@ -154,14 +168,16 @@ func (s *Session) homeMoving(a *attachment, home string, epoch uint64) {
 			l.join(line)
 		}
 	}
-	for key, c := range s.claims {
-		switch {
-		case !strings.HasPrefix(key, prefix):
-		case c.line == a.lifeline && c.epoch < epoch:
-			c.queueOn(line)
-		case c.unanswered():
-			// Its answer may come from before the freeze, and would then join the wrong lifeline.
-			c.frozenAt = max(c.frozenAt, epoch)
+	for key, claims := range s.claims {
+		for _, c := range claims {
+			switch {
+			case !strings.HasPrefix(key, prefix):
+			case c.line == a.lifeline && c.epoch < epoch:
+				c.queueOn(line)
+			case c.unanswered():
+				// Its answer may come from before the freeze, and would then join the wrong lifeline.
+				c.frozenAt = max(c.frozenAt, epoch)
+			}
 		}
 	}
 }
@@ -194,7 +210,7 @@ func (s *Session) refuse(grants ...*kestrelv1.Grant) {
 	// A move may have overtaken their originals. The cell then grants them again, so all must be named or none.
 	overtaken := !s.closing && !slices.ContainsFunc(grants, func(grant *kestrelv1.Grant) bool {
 		key := grant.GetKey()
-		return !grant.GetRepeated() || grant.RequestId != 0 || Fence(grant.Fence) <= s.discarded[key] || s.claims[key].shuns()
+		return !grant.GetRepeated() || grant.RequestId != 0 || Fence(grant.Fence) <= s.discarded[key] || s.fromFailedClaim(grant)
 	})
 	var unseen []fenced
 	for _, grant := range grants {
@@ -225,6 +241,9 @@ func (s *Session) discard(key string, fence Fence, declined bool) {
 // shun keeps a grant from becoming a lease. The cell from which the record's home has just moved may
 // still push it, under a deadline that can last one more TTL.
 func (s *Session) shun(key string, fence Fence) {
+	if fence >= s.returned[key] {
+		delete(s.returned, key)
+	}
 	if fence > s.discarded[key] {
 		s.discarded[key] = fence
 		time.AfterFunc(s.controller.TTL, func() {

@@ -271,6 +271,7 @@ func (l *Lease) restore() {
 	l.ended, l.doubted, l.departure = nil, true, nil
 	l.line.check()
 	l.review()
+	l.share()
 }
 
 // drop forgets the lease. Unless the controller has let go already, it is lost.

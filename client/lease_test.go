@@ -337,6 +337,9 @@ func TestARecalledRecordIsDeclinedOnlyIfItsControllerHasNoUseForIt(t *testing.T)
 			if c.asked {
 				_, err := s.session.Acquire(s.Context(), key)
 				s.is(err, nil)
+				keep := s.a.next()
+				s.holds(keep.GetAcquire().GetKeepFence() == 7, "the cell was not told of the acquire: %v", keep.Operation)
+				keep.succeed()
 			}
 			push(4, true)
 			for range 2 {

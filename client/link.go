@@ -74,12 +74,12 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	}
 	if isNew && atFirst {
 		s.client.mu.Lock()
-		s.client.firstSite = opened.Site
+		s.client.firstSite, s.client.firstAddress = opened.Site, opened.OwnAddress
 		s.client.mu.Unlock()
 	}
 	s.mu.Lock()
 	if isNew {
-		s.ownSite = opened.OwnSite
+		s.ownSite, s.ownAddress = opened.OwnSite, opened.OwnAddress
 	}
 	if s.site, s.readableKey = opened.Site, opened.ReadableKey; atFirst {
 		s.neighbours = opened.Neighbours
@@ -101,15 +101,17 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 	s.mu.Lock()
 	defer s.unlock()
 	request := &kestrelv1.OpenSessionRequest{
-		Session:  s.token,
-		Name:     s.controller.Name,
-		Site:     s.site,
-		OwnSite:  s.ownSite,
-		TtlMs:    uint32(s.controller.TTL.Milliseconds()),
-		Pool:     s.controller.Pool,
-		Capacity: uint32(s.controller.Capacity),
-		Failback: s.controller.Failback,
-		Draining: s.draining,
+		Session:    s.token,
+		Name:       s.controller.Name,
+		Site:       s.site,
+		OwnSite:    s.ownSite,
+		OwnAddress: s.ownAddress,
+		Declines:   s.controller.Declines,
+		TtlMs:      uint32(s.controller.TTL.Milliseconds()),
+		Pool:       s.controller.Pool,
+		Capacity:   uint32(s.controller.Capacity),
+		Failback:   s.controller.Failback,
+		Draining:   s.draining,
 	}
 	if s.closing {
 		request.Capacity = 0

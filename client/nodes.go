@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -180,7 +181,7 @@ func (c *Client) passOver(failed *node) *node {
 func (c *Client) ownNode() (site, addr string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.firstSite, c.listed[0]
+	return c.firstSite, cmp.Or(c.firstAddress, c.listed[0])
 }
 
 // listedAfter needs the lock.

@@ -208,6 +208,10 @@ func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 
 func (l *Lease) depart(d *departure, mates []*Lease) {
 	s, request := l.session, d.request
+	for _, leaving := range append([]*Lease{l}, mates...) {
+		// The release must go ahead anyway. A cancel that comes after it takes its grant back.
+		_ = leaving.awaitPlacesLeft(s.life)
+	}
 	_, err := s.do(l.key, s.releaseOperation(request))
 	s.mu.Lock()
 	defer s.unlock()

@@ -42,8 +42,8 @@ type Controller struct {
 	Capacity int
 	// Failback asks for the records that an earlier session of this name and site lost.
 	Failback bool
-	// Declines says that the controller has no use for records that it has not asked for. One that is recalled
-	// before it has been written returns to the pool that it came from, and does not stay in Pool.
+	// Declines says that the controller has no use for records that it has not asked for. One that is recalled, or
+	// whose session ends, before it has been written or acquired returns to the pool that it came from, and does not stay in Pool.
 	Declines bool
 
 	// Work, if set, runs in a goroutine of its own for each lease, with the lease's context. It

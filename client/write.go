@@ -44,6 +44,13 @@ func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint
 	if ctx.Err() != nil && (!endedByLease(ctx) || errors.Is(context.Cause(ctx), ErrDoubt)) {
 		return nil, failf(ErrRefused, "the write was not sent: %v", context.Cause(ctx))
 	}
+	for _, m := range batch {
+		if m.Delete && m.Lease != nil {
+			if err := m.Lease.awaitPlacesLeft(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
 	ended := make(chan struct{})
 	w := &write{done: func(uint64, error) { close(ended) }}
 	w.mutations = append(w.firstMutation[:0], batch...)

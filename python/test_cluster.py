@@ -81,8 +81,7 @@ class ClusterTest(ClusterCase):
         record = self.client.transport.call("Ownership/Get", {"key": self.key})["record"]
         self.assertEqual(record["pool"], self.id() + "-own")
 
-    def test_a_handed_record_still_changes_pools_if_its_session_ends_first(self) -> None:
-        """A known issue: the cell cannot tell this session from one that wanted the record."""
+    def test_a_handed_record_keeps_its_pool_if_its_session_ends_first(self) -> None:
         owner = self.session("owner", pool=self.id() + "-own")
         bystander = self.session("leaver", pool=self.id() + "-other")
         bystander.acquire(self.key + "2")
@@ -92,7 +91,7 @@ class ClusterTest(ClusterCase):
             bystander.close()
         self.eventually(lambda: not self.client.get(self.key).owner)
         record = self.client.transport.call("Ownership/Get", {"key": self.key})["record"]
-        self.assertEqual(record["pool"], self.id() + "-other")
+        self.assertEqual(record["pool"], self.id() + "-own")
 
     def test_a_request_ends_when_its_record_is_handed_to_another_pool(self) -> None:
         owner, asker = self.session("owner", pool="pool"), self.session("asker", pool="pool")

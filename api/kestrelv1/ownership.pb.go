@@ -408,8 +408,7 @@ func (x *Cursor) GetIdle() bool {
 type OpenSessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A secret of 16 to 128 bytes that names the session, good only with the same caller's
-	// certificate. If it is empty, the node chooses one. Give each session a new one: with that of a closed
-	// one, an acquire that repeats a request ID is answered as a repeat.
+	// certificate. If it is empty, the node chooses one. That of a closed session may be used again.
 	Session string `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// The controller's name, without "@". Others know it as name@site.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
@@ -436,9 +435,12 @@ type OpenSessionRequest struct {
 	Parting bool `protobuf:"varint,12,opt,name=parting,proto3" json:"parting,omitempty"`
 	// For a new session that opens here because its controller's own node does not serve: that node's site, or failing
 	// that its address. The session then has this node's site, but stands for its name at that one in failback and as a
-	// successor. When carrying a session, `own_site` is what it was first given.
-	OwnSite       string `protobuf:"bytes,13,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
-	OwnAddress    string `protobuf:"bytes,14,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	// successor. When carrying a session, both are what it was first given.
+	OwnSite    string `protobuf:"bytes,13,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
+	OwnAddress string `protobuf:"bytes,14,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	// The controller has no use for records that it has not asked for. If the session ends with one, or that is revoked by
+	// force, the cell does as for a release that says `declined`. A write or `keep_fence` takes a record up.
+	Declines      bool `protobuf:"varint,15,opt,name=declines,proto3" json:"declines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +573,13 @@ func (x *OpenSessionRequest) GetOwnAddress() string {
 	return ""
 }
 
+func (x *OpenSessionRequest) GetDeclines() bool {
+	if x != nil {
+		return x.Declines
+	}
+	return false
+}
+
 type OpenSessionResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Session         string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -584,7 +593,9 @@ type OpenSessionResponse struct {
 	// A key that the caller may read, if the node knows of one. A Get of it shows whether a node reaches a cell.
 	ReadableKey string `protobuf:"bytes,7,opt,name=readable_key,json=readableKey,proto3" json:"readable_key,omitempty"`
 	// Empty unless it is known, and another than `site`.
-	OwnSite       string `protobuf:"bytes,8,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
+	OwnSite string `protobuf:"bytes,8,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
+	// That of the controller's own node. Its sessions know each other by this once their site has been retired.
+	OwnAddress    string `protobuf:"bytes,9,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +682,13 @@ func (x *OpenSessionResponse) GetReadableKey() string {
 func (x *OpenSessionResponse) GetOwnSite() string {
 	if x != nil {
 		return x.OwnSite
+	}
+	return ""
+}
+
+func (x *OpenSessionResponse) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
 	}
 	return ""
 }
@@ -1444,7 +1462,10 @@ type AcquireRequest struct {
 	KeepFence uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
 	// Take no place in the queue, but have the session's acquire with this request ID go on, losing no
 	// place, as if it had set `recall`. It fails with NOT_FOUND if that is not waiting, or with HELD.
-	RecallFor     uint64 `protobuf:"fixed64,11,opt,name=recall_for,json=recallFor,proto3" json:"recall_for,omitempty"`
+	RecallFor uint64 `protobuf:"fixed64,11,opt,name=recall_for,json=recallFor,proto3" json:"recall_for,omitempty"`
+	// With `recall`: a lease that answers another acquire of the session serves this one too, so it recalls nothing from
+	// its own session. The bundle comes under the ID of the session's first acquire in the queue. Cancel the others then.
+	SharesLease   bool `protobuf:"varint,12,opt,name=shares_lease,json=sharesLease,proto3" json:"shares_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,6 +1575,13 @@ func (x *AcquireRequest) GetRecallFor() uint64 {
 		return x.RecallFor
 	}
 	return 0
+}
+
+func (x *AcquireRequest) GetSharesLease() bool {
+	if x != nil {
+		return x.SharesLease
+	}
+	return false
 }
 
 type Creation struct {
@@ -1694,7 +1722,8 @@ func (x *AcquireResponse) GetEpoch() uint64 {
 
 // CancelRequest stops its acquire however late that arrives. A home remembers a session's last 256
 // acquires that were cancelled before they came, and refuses all that are dated no later than one
-// before those. An acquire without a date gets that of its arrival at the node.
+// before those. An acquire without a date gets that of its arrival at the node. The refusals outlast the
+// session, since its acquire may: a later one with the same token needs other request IDs.
 type CancelRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1769,7 +1798,10 @@ type CancelResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The acquire was not waiting in the queue, so it may have been granted first. The record then has its
 	// pool and label back, but one that the grant made, as after a delete, still exists.
-	Late          bool `protobuf:"varint,1,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,1,opt,name=late,proto3" json:"late,omitempty"`
+	// The record has come back to the session under this fence, by failback or through its pool, and is recalled. The
+	// grant may still be on its way: do not believe it, but give it back.
+	ReturnedFence uint64 `protobuf:"varint,2,opt,name=returned_fence,json=returnedFence,proto3" json:"returned_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1809,6 +1841,13 @@ func (x *CancelResponse) GetLate() bool {
 		return x.Late
 	}
 	return false
+}
+
+func (x *CancelResponse) GetReturnedFence() uint64 {
+	if x != nil {
+		return x.ReturnedFence
+	}
+	return 0
 }
 
 type ReleaseRequest struct {
@@ -2778,7 +2817,8 @@ type OperationResult struct {
 	// Releases before 0.4.0 leave it zero.
 	Credit uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
 	// For a cancel: as in CancelResponse.
-	Late          bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
+	Late          bool   `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
+	ReturnedFence uint64 `protobuf:"varint,8,opt,name=returned_fence,json=returnedFence,proto3" json:"returned_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2860,6 +2900,13 @@ func (x *OperationResult) GetLate() bool {
 		return x.Late
 	}
 	return false
+}
+
+func (x *OperationResult) GetReturnedFence() uint64 {
+	if x != nil {
+		return x.ReturnedFence
+	}
+	return 0
 }
 
 type Record struct {
@@ -3938,7 +3985,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\x92\x03\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xae\x03\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3955,7 +4002,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\aparting\x18\f \x01(\bR\aparting\x12\x19\n" +
 	"\bown_site\x18\r \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\x0e \x01(\tR\n" +
-	"ownAddress\"\x88\x02\n" +
+	"ownAddress\x12\x1a\n" +
+	"\bdeclines\x18\x0f \x01(\bR\bdeclines\"\xa9\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -3966,7 +4014,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"neighbours\x18\x06 \x03(\tR\n" +
 	"neighbours\x12!\n" +
 	"\freadable_key\x18\a \x01(\tR\vreadableKey\x12\x19\n" +
-	"\bown_site\x18\b \x01(\tR\aownSite\"\xca\x01\n" +
+	"\bown_site\x18\b \x01(\tR\aownSite\x12\x1f\n" +
+	"\vown_address\x18\t \x01(\tR\n" +
+	"ownAddress\"\xca\x01\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -4038,7 +4088,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05epoch\x18\v \x01(\x04R\x05epoch\"/\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
-	"\x14CloseSessionResponse\"\xc4\x02\n" +
+	"\x14CloseSessionResponse\"\xe7\x02\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -4054,7 +4104,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"keep_fence\x18\n" +
 	" \x01(\x04R\tkeepFence\x12\x1d\n" +
 	"\n" +
-	"recall_for\x18\v \x01(\x06R\trecallFor\"\x81\x01\n" +
+	"recall_for\x18\v \x01(\x06R\trecallFor\x12!\n" +
+	"\fshares_lease\x18\f \x01(\bR\vsharesLease\"\x81\x01\n" +
 	"\bCreation\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
 	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x1a.\n" +
@@ -4073,9 +4124,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x18\n" +
-	"\arenewal\x18\x04 \x01(\x04R\arenewal\"$\n" +
+	"\arenewal\x18\x04 \x01(\x04R\arenewal\"K\n" +
 	"\x0eCancelResponse\x12\x12\n" +
-	"\x04late\x18\x01 \x01(\bR\x04late\"\xa6\x02\n" +
+	"\x04late\x18\x01 \x01(\bR\x04late\x12%\n" +
+	"\x0ereturned_fence\x18\x02 \x01(\x04R\rreturnedFence\"\xa6\x02\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -4144,7 +4196,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03get\x18\a \x01(\v2\x16.kestrel.v1.GetRequestH\x00R\x03getB\x06\n" +
 	"\x04kind\"H\n" +
 	"\x0fOperateResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xfd\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xa4\x02\n" +
 	"\x0fOperationResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1a\n" +
@@ -4152,7 +4204,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\aacquire\x18\x04 \x01(\v2\x1b.kestrel.v1.AcquireResponseR\aacquire\x12*\n" +
 	"\x06record\x18\x05 \x01(\v2\x12.kestrel.v1.RecordR\x06record\x12\x16\n" +
 	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x12\n" +
-	"\x04late\x18\a \x01(\bR\x04late\"\xb8\x01\n" +
+	"\x04late\x18\a \x01(\bR\x04late\x12%\n" +
+	"\x0ereturned_fence\x18\b \x01(\x04R\rreturnedFence\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -960,7 +960,11 @@ type Controller struct {
 	// The session inherits, and is handed, only keys with one of these prefixes. Empty means any key.
 	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// The site of the controller's own node, if the session had to be opened at another.
-	OwnSite       string `protobuf:"bytes,7,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
+	OwnSite string `protobuf:"bytes,7,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
+	// The address of that node, which still tells the controller from its namesakes once its site has been retired.
+	OwnAddress string `protobuf:"bytes,8,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	// As in OpenSessionRequest.
+	Declines      bool `protobuf:"varint,9,opt,name=declines,proto3" json:"declines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1048,20 @@ func (x *Controller) GetOwnSite() string {
 	return ""
 }
 
+func (x *Controller) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
+	}
+	return ""
+}
+
+func (x *Controller) GetDeclines() bool {
+	if x != nil {
+		return x.Declines
+	}
+	return false
+}
+
 // Acquire creates the record and attaches the session if need be. A direct grant comes only in
 // the result. A grant from the queue, or of several records, comes in the session's stream, and
 // the code is then QUEUED.
@@ -1068,7 +1086,11 @@ type Acquire struct {
 	// The caller does not know the ID, and so cannot cancel. The grant needs an Answered.
 	Unnumbered bool `protobuf:"varint,11,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
 	// As in AcquireRequest.
-	RecallFor     uint64 `protobuf:"fixed64,12,opt,name=recall_for,json=recallFor,proto3" json:"recall_for,omitempty"`
+	RecallFor   uint64 `protobuf:"fixed64,12,opt,name=recall_for,json=recallFor,proto3" json:"recall_for,omitempty"`
+	SharesLease bool   `protobuf:"varint,13,opt,name=shares_lease,json=sharesLease,proto3" json:"shares_lease,omitempty"`
+	// What its grants and its cancel call the acquire, or zero for the operation's ID. The caller chooses this, and a
+	// later session with the same token may choose it again. The node makes the operation's ID, which that one never has.
+	Request       uint64 `protobuf:"fixed64,14,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1209,20 @@ func (x *Acquire) GetRecallFor() uint64 {
 	return 0
 }
 
+func (x *Acquire) GetSharesLease() bool {
+	if x != nil {
+		return x.SharesLease
+	}
+	return false
+}
+
+func (x *Acquire) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
 // Answered says that the grant of an unnumbered acquire has been passed to its caller. Until then, or
 // until its first write, the session's next opening withdraws it.
 type Answered struct {
@@ -1249,7 +1285,9 @@ type Cancel struct {
 	// No earlier than the acquire's.
 	Date uint64 `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
 	// With no acquire: ends the withdrawn lease that has this fence.
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The ID of the acquire's operation if that came through the same opening, or zero if it is `acquire`.
+	Operation     uint64 `protobuf:"fixed64,5,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1346,13 @@ func (x *Cancel) GetDate() uint64 {
 func (x *Cancel) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *Cancel) GetOperation() uint64 {
+	if x != nil {
+		return x.Operation
 	}
 	return 0
 }
@@ -2076,7 +2121,8 @@ type Result struct {
 	// In Stats.counted: one of the sessions is not draining.
 	Undrained bool `protobuf:"varint,30,opt,name=undrained,proto3" json:"undrained,omitempty"`
 	// For a cancel: as in the API.
-	Late bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
+	Late          bool   `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
+	ReturnedFence uint64 `protobuf:"varint,22,opt,name=returned_fence,json=returnedFence,proto3" json:"returned_fence,omitempty"`
 	// For an attach or acquire: the keys and fences of the session's withdrawn grants, and the acquires of those that
 	// were never answered. Its stream up to `barrier` says that they have ended. The node cancels them once
 	// nobody can believe in them.
@@ -2244,6 +2290,13 @@ func (x *Result) GetLate() bool {
 		return x.Late
 	}
 	return false
+}
+
+func (x *Result) GetReturnedFence() uint64 {
+	if x != nil {
+		return x.ReturnedFence
+	}
+	return 0
 }
 
 func (x *Result) GetWithdrawn() []*Grant {
@@ -4123,6 +4176,7 @@ type Claim struct {
 	Existing      bool   `protobuf:"varint,7,opt,name=existing,proto3" json:"existing,omitempty"`
 	Recall        bool   `protobuf:"varint,8,opt,name=recall,proto3" json:"recall,omitempty"`
 	Heir          bool   `protobuf:"varint,9,opt,name=heir,proto3" json:"heir,omitempty"`
+	SharesLease   bool   `protobuf:"varint,10,opt,name=shares_lease,json=sharesLease,proto3" json:"shares_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4216,6 +4270,13 @@ func (x *Claim) GetRecall() bool {
 func (x *Claim) GetHeir() bool {
 	if x != nil {
 		return x.Heir
+	}
+	return false
+}
+
+func (x *Claim) GetSharesLease() bool {
+	if x != nil {
+		return x.SharesLease
 	}
 	return false
 }
@@ -5640,7 +5701,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"negotiable\x18\t \x01(\bR\n" +
 	"negotiableB\x13\n" +
-	"\x11_expected_version\"\xb2\x01\n" +
+	"\x11_expected_version\"\xef\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5649,7 +5710,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
 	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12\x19\n" +
-	"\bown_site\x18\a \x01(\tR\aownSite\"\xed\x02\n" +
+	"\bown_site\x18\a \x01(\tR\aownSite\x12\x1f\n" +
+	"\vown_address\x18\b \x01(\tR\n" +
+	"ownAddress\x12\x1a\n" +
+	"\bdeclines\x18\t \x01(\bR\bdeclines\"\xaa\x03\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -5669,15 +5733,18 @@ const file_wire_cell_proto_rawDesc = "" +
 	"unnumbered\x18\v \x01(\bR\n" +
 	"unnumbered\x12\x1d\n" +
 	"\n" +
-	"recall_for\x18\f \x01(\x06R\trecallFor\"6\n" +
+	"recall_for\x18\f \x01(\x06R\trecallFor\x12!\n" +
+	"\fshares_lease\x18\r \x01(\bR\vsharesLease\x12\x18\n" +
+	"\arequest\x18\x0e \x01(\x06R\arequest\"6\n" +
 	"\bAnswered\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aacquire\x18\x02 \x01(\x06R\aacquire\"^\n" +
+	"\aacquire\x18\x02 \x01(\x06R\aacquire\"|\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x04R\x04date\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\xef\x01\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1c\n" +
+	"\toperation\x18\x05 \x01(\x06R\toperation\"\xef\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
@@ -5750,7 +5817,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06J\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\x9c\x05\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xc3\x05\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -5772,7 +5839,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05homes\x18\x0f \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12\x16\n" +
 	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\x12\x1c\n" +
 	"\tundrained\x18\x1e \x01(\bR\tundrained\x12\x12\n" +
-	"\x04late\x18\x11 \x01(\bR\x04late\x121\n" +
+	"\x04late\x18\x11 \x01(\bR\x04late\x12%\n" +
+	"\x0ereturned_fence\x18\x16 \x01(\x04R\rreturnedFence\x121\n" +
 	"\twithdrawn\x18\x12 \x03(\v2\x13.kestrel.wire.GrantR\twithdrawn\x12\x18\n" +
 	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
 	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\x12\"\n" +
@@ -5999,7 +6067,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1e\n" +
 	"\n" +
 	"bequeathed\x18\x04 \x01(\bR\n" +
-	"bequeathed\"\x91\x02\n" +
+	"bequeathed\"\xb4\x02\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x128\n" +
@@ -6013,7 +6081,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\xf1\a\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
+	"\fshares_lease\x18\n" +
+	" \x01(\bR\vsharesLease\"\xf1\a\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -46,7 +46,8 @@ class Session:
         self._process = os.getpid()
         self._transport = client.transport
         self._token = secrets.token_hex(16)
-        self._description: Message = {"name": name, "ttl_ms": round((ttl or 0) * 1000), "pool": pool}
+        ttl_ms = round((ttl or 0) * 1000)
+        self._description: Message = {"name": name, "ttl_ms": ttl_ms, "pool": pool, "declines": True}
         self._closed = threading.Event()
         # Held while a node is asked to close the session, which it can confirm only once.
         self._closing, self._close_confirmed = threading.RLock(), False

@@ -16,6 +16,13 @@ type waiter struct {
 	claim
 	bundle                 string
 	existing, recall, heir bool
+	// sharesLease says that a lease which answers another acquire of the session serves this one too.
+	sharesLease bool
+}
+
+// requestOf is the name of an acquire in claims, grants and cancels. Its receipt is under the operation's ID instead.
+func requestOf(operation *wire.Operation) uint64 {
+	return cmp.Or(operation.GetAcquire().GetRequest(), operation.Id)
 }
 
 func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquire) *wire.Result {
@@ -49,7 +56,7 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 // takeRecord grants a record, or queues for it, and completes the result.
 func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, result *wire.Result) {
 	acquire := operation.GetAcquire()
-	mine := waiter{claim: claim{c, operation.Id}, existing: acquire.Existing, recall: acquire.Recall, heir: acquire.Heir}
+	mine := waiter{claim: claim{c, requestOf(operation)}, existing: acquire.Existing, recall: acquire.Recall, heir: acquire.Heir, sharesLease: acquire.SharesLease}
 	if len(acquire.Create) > 0 {
 		s.createWhole(h, acquire, mine.claim, result)
 		return
@@ -89,6 +96,9 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 	for _, mate := range s.heldLot(r) {
 		s.reindex(mate, func() {
 			mate.commit()
+			if s.format >= replica.Format060 {
+				mate.formerPool = nil
+			}
 			if mate.origin, mate.acquired, mate.inherited = "", 0, false; mate.owner.Controller.Failback {
 				mate.origin = mate.owner.origin
 			}
@@ -212,7 +222,12 @@ func (s *State) turn(r *record, mine waiter, before int) int {
 }
 
 // recalls reports whether the waiter may have a held record recalled.
-func (w waiter) recalls(r *record) bool { return w.recallsFrom(r.owner.session) }
+func (w waiter) recalls(r *record) bool {
+	if w.sharesLease && w.session == r.owner.session {
+		return false
+	}
+	return w.recallsFrom(r.owner.session)
+}
 
 func (w waiter) recallsFrom(holder *session) bool {
 	return w.recall && holder != nil && w.Controller.Pool != "" && w.Controller.Pool == holder.Controller.Pool

@@ -104,6 +104,7 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 	}
 	granted := matching(slices.Clone(r.mates()), func(mate *record) bool { return s.undo(mate, id, cancel.Acquire) })
 	if len(granted) == 0 {
+		result.ReturnedFence = s.returnedTo(id, r)
 		return result
 	}
 	leaving := granted
@@ -129,6 +130,19 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 		}
 	}
 	return result
+}
+
+// returnedTo is the fence under which a record has been pushed to a session and recalled, or zero. Say that acquire 1 is
+// granted unheard, and its attachment expires. The record fails back under fence 9, and the cancel of 1 recalls that.
+// The push can reach the client after the cancel's answer, which must therefore name it. So must that of a repeated cancel.
+func (s *State) returnedTo(id SessionID, r *record) uint64 {
+	if s.format < replica.Format060 || !r.held() || r.owner.id != id {
+		return 0
+	}
+	if r.owner.acquire != 0 || !r.recalled {
+		return 0
+	}
+	return uint64(r.fence)
 }
 
 // undo takes back what an acquire did to a record, even if its lease has ended since. Its caller

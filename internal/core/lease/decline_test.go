@@ -3,6 +3,8 @@ package lease
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/kestrel/internal/wire"
 )
 
@@ -69,4 +71,58 @@ func TestAHandedBundleThatIsNotDeclinedStaysInItsNewPool(t *testing.T) {
 	c.handChainToTools()
 	c.letGo("h/1")
 	c.chainHasOneHeir("tools")
+}
+
+func declining(operation *wire.Operation) *wire.Operation {
+	operation.GetAcquire().Controller.Declines = true
+	return operation
+}
+
+func TestABundleReturnsToItsPoolHoweverADecliningSessionLosesIt(t *testing.T) {
+	expires := func(c *testCell) *testCell { c.command(&wire.Command{Expire: c.expiry(2)}); return c }
+	for name, test := range map[string]struct {
+		pool string
+		ends func(*testCell) *testCell
+	}{
+		"expired":   {"pool", expires},
+		"restarted": {"pool", func(c *testCell) *testCell { c.restart(); return expires(c) }},
+		"moved": {"pool", func(c *testCell) *testCell {
+			next := emptyCell(c.t)
+			c.moveTo(next, 1)
+			return expires(next)
+		}},
+		"closed beside an heir of its own pool": {"pool", func(c *testCell) *testCell {
+			heir := standBy(6, 4)
+			heir.GetAttach().Controller.Pool = "tools"
+			c.ok(heir)
+			c.closeFor(2, 6)
+			return c
+		}},
+		"revoked": {"pool", func(c *testCell) *testCell {
+			c.all(revoke("h/1", true), revoke("h/2", true), revoke("h/3", true))
+			return c
+		}},
+		"part written": {"tools", func(c *testCell) *testCell {
+			c.ok(write(&wire.Mutation{Key: "h/1", Fence: c.read("h/1").Fence}))
+			return expires(c)
+		}},
+		"kept": {"tools", func(c *testCell) *testCell {
+			keep := acquire(2, "h/2")
+			keep.GetAcquire().KeepFence = c.read("h/2").Fence
+			c.ok(keep)
+			return expires(c)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := chainCell(t)
+			c.ok(declining(inPool("tools", acquire(2, "h/own"))))
+			c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, To: "c", BundleFences: []uint64{2, 3}}))
+			c = test.ends(c)
+			c.command(&wire.Command{Deal: deal()})
+			for _, key := range chain {
+				require.Equal(t, test.pool, c.read(key).Pool, key)
+			}
+			require.Equal(t, "tools", c.read("h/own").Pool)
+		})
+	}
 }

@@ -95,6 +95,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 			for _, waiter := range r.queue {
 				place := park(waiter.claim)
 				place.Bundle, place.Existing, place.Recall, place.Heir = waiter.bundle, waiter.existing, waiter.recall, waiter.heir
+				place.SharesLease = waiter.sharesLease
 				parked.queue = append(parked.queue, place)
 			}
 			r.owner, r.queue, r.parked = claim{}, nil, parked
@@ -282,7 +283,7 @@ func (p pageCopies) claim(c *wire.Claim) *wire.Claim {
 	}
 	return &wire.Claim{
 		Session: c.Session, Acquire: c.Acquire, Attachment: c.Attachment, Controller: first.Controller, Identity: first.Identity,
-		Bundle: p.name(c.Bundle), Existing: c.Existing, Recall: c.Recall,
+		Bundle: p.name(c.Bundle), Existing: c.Existing, Recall: c.Recall, SharesLease: c.SharesLease,
 	}
 }
 

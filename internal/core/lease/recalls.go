@@ -152,13 +152,17 @@ func (s *State) successorOf(c *session) *session {
 	return nil
 }
 
-func (c *session) replacedBy(successor *session) bool { return c.Chosen || c.sameController(successor) }
+func (c *session) replacedBy(successor *session) bool {
+	return c.Chosen || successor.Controller.Succeeds(c.Controller)
+}
 
 // bequeath gives a lot to a leaving session's successor, if that can take it. One that takes the
 // session's place holds each record as the session did.
 func (p *plan) bequeath(c *session, lot []*record) succession {
 	switch successor := p.successorOf(c); {
 	case successor == nil || !p.mayHold(successor, lot...):
+	case lot[0].held() && p.stray(lot[0]):
+		// The successor would take it into the pool that it is to leave.
 	case c.replacedBy(successor):
 		return succession{to: successor.id, inherits: lot[0].inherited}
 	case p.reserveWith(lot[0].pool, successor, lot):

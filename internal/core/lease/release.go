@@ -131,21 +131,6 @@ func (s *State) grantAgain(lot []*record) (granted bool) {
 	return true
 }
 
-// decline puts a pushed record back in the pool that it came from, with all that came or leaves with it,
-// unless some of that has been written. The rest of a lot in another pool would be another lot.
-func (s *State) decline(r *record, fences []uint64) {
-	lot := matching(s.leavingLot(r), func(mate *record) bool {
-		return mate == r || slices.Contains(fences, uint64(mate.fence)) || r.together && (mate.together || mate.gathering)
-	})
-	if slices.ContainsFunc(lot, func(mate *record) bool { return mate.formerPool == nil }) {
-		return
-	}
-	for _, mate := range lot {
-		s.reindex(mate, func() { mate.pool, mate.formerPool = *mate.formerPool, nil })
-		s.outlastCancel(mate)
-	}
-}
-
 // returnsToOwner reports whether only a request has recalled a record, which its owner gets back if that gives up.
 func (s *State) returnsToOwner(r *record) bool {
 	owner := r.lastOwner
@@ -254,6 +239,7 @@ func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Res
 	}
 	owner := r.owner.session
 	if revoke.Force {
+		s.declineStray(r)
 		s.takeFrom(owner, r)
 		s.notePlanned(r, wire.Episode_REVOKE)
 		s.revoked(owner, r)

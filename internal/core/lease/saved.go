@@ -142,11 +142,12 @@ func (c claim) save() *wire.Claim {
 func (w waiter) save() *wire.Claim {
 	saved := w.claim.save()
 	saved.Bundle, saved.Existing, saved.Recall, saved.Heir = w.bundle, w.existing, w.recall, w.heir
+	saved.SharesLease = w.sharesLease
 	return saved
 }
 
 func savedWaiter(c claim, saved *wire.Claim) waiter {
-	return waiter{c, saved.Bundle, saved.Existing, saved.Recall, saved.Heir}
+	return waiter{c, saved.Bundle, saved.Existing, saved.Recall, saved.Heir, saved.SharesLease}
 }
 
 // restore fills a new record, with its claims parked.

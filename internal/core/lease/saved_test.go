@@ -25,7 +25,15 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 	found, _ := c.Session(SessionID(session))
 	bundled := acquire(session, key)
 	bundled.GetAcquire().Bundle = "bundle"
+	sharing := request(session, key)
+	sharing.GetAcquire().SharesLease = true
+	// Callers count their requests, so names recur.
+	name := rapid.Uint64Range(1, 3).Draw(t, "name") + 10*session
+	named := acquire(session, key)
+	named.GetAcquire().Request = name
 	operations := []*wire.Operation{
+		sharing, named, cancel(session, key, name), declining(inPool("tools", acquire(4, key))),
+		release(session, &wire.Release{Key: key, Fence: fence, To: "e"}),
 		acquire(session, key), acquire(session, key), bundled, standBy(session, 2), cancel(session, key, acquired), revoke(key, flag),
 		write(&wire.Mutation{Key: key, Fence: fence, Value: fmt.Append(nil, key, c.last), Sequence: c.last}),
 		write(&wire.Mutation{Key: key, Fence: fence, Delete: flag}),
@@ -40,7 +48,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 		moveStep(wire.MoveStep_FREEZE, c.homes["h"].Epoch+1, nil), moveStep(wire.MoveStep_THAW, c.homes["h"].Epoch, nil),
 	}
 	commands := []*wire.Command{
-		{Expire: c.expiry(session)}, {Keep: c.expiry(session)}, {Deal: deal(1, 2, 3, 27)}, {Deal: deal(session)},
+		{Expire: c.expiry(4)}, {Expire: c.expiry(session)}, {Keep: c.expiry(session)}, {Deal: deal(1, 2, 3, 27)}, {Deal: deal(session)},
 		{Deal: &wire.Deal{Heirs: deal(session).Heirs, Abridged: true}}, {Recalls: c.PlanRecalls(2, anyone, anyone)},
 	}
 	if c.homes["h"].Phase == wire.HomeState_FROZEN && flag {

@@ -237,6 +237,7 @@ func (s *State) expire(expired []*wire.SessionRound) {
 // end fences all of a session's leases at once. Its records are given out by later deals, so that
 // no step does work for each of them.
 func (s *State) end(c *session) {
+	s.declineStrays(c)
 	for _, r := range c.awaited() {
 		s.dequeue(r, func(w waiter) bool { return w.session == c })
 	}

@@ -38,8 +38,8 @@ type voided struct {
 func (v *voided) refuse(home string, operation *wire.Operation) *wire.Result {
 	switch entry := v.entries[voidedName{home, SessionID(operation.Session)}]; {
 	case entry == nil:
-	case slices.Contains(entry.Acquires, operation.Id):
-		return &wire.Result{Code: wire.Code_CANCELLED}
+	case slices.Contains(entry.Acquires, requestOf(operation)):
+		return &wire.Result{Code: wire.Code_CANCELLED, Detail: "this request ID has been cancelled under this session token"}
 	case entry.Floor != 0 && operation.GetAcquire().Date <= entry.Floor:
 		return &wire.Result{Code: wire.Code_CANCELLED, AskAgain: true, Detail: "the request is no newer than some that its session has cancelled"}
 	}
@@ -48,7 +48,7 @@ func (v *voided) refuse(home string, operation *wire.Operation) *wire.Result {
 
 // void makes sure that an acquire never applies from now on.
 func (s *State) void(h *home, session SessionID, cancel *wire.Cancel) {
-	if s.receipts.find(cancel.Acquire) != nil {
+	if s.receipts.find(cmp.Or(cancel.Operation, cancel.Acquire)) != nil {
 		// It has arrived, and the horizon stops any copy that outlasts its receipt.
 		return
 	}

@@ -62,7 +62,7 @@ func (s *State) passToWaiter(lot []*record) bool {
 		for _, r := range lot {
 			i := slices.IndexFunc(r.queue, eligible)
 			if i >= 0 && match(r.queue[i]) {
-				return r.queue[i], !r.next.handed
+				return r.answering(r.queue[i]), !r.next.handed
 			}
 		}
 		return waiter{}, false
@@ -76,6 +76,16 @@ func (s *State) passToWaiter(lot []*record) bool {
 		s.passLot(lot, w.session)
 	}
 	return found
+}
+
+// answering names the acquire under which a waiter's lot is granted. A session may have acquire 1 and then request 2 in one
+// queue. The record answers 1, and its client then cancels 2, which must not take the rest of the lot away.
+func (r *record) answering(w waiter) waiter {
+	if w.sharesLease {
+		first := slices.IndexFunc(r.queue, func(other waiter) bool { return other.session == w.session })
+		w.claim = r.queue[first].claim
+	}
+	return w
 }
 
 // requestingPool is a lot's pool if one of that requests it, in whichever record's queue. The waiters of other pools must

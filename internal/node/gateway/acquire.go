@@ -32,13 +32,15 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 		return nil, err
 	}
 	requestID := cmp.Or(request.RequestId, rand.Uint64()|1)
-	body := who.operation(requestID)
+	body := who.operation()
+	// No client sends an acquire again, so only the router's own attempts need the same ID.
+	who.signUnder(body, requestID, s.opening.Load())
 	body.Renewal = s.renewal.Load()
 	date := cmp.Or(request.Renewal, body.Renewal)
 	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{
 		Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.certified.Load(),
 		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(), Date: date, KeepFence: request.KeepFence,
-		Unnumbered: request.RequestId == 0,
+		Unnumbered: request.RequestId == 0, Request: requestID ^ who.mask, SharesLease: request.SharesLease,
 	}}
 	if request.RecallFor != 0 {
 		body.GetAcquire().RecallFor = request.RecallFor ^ who.mask
@@ -62,7 +64,9 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
 			// This caller could not cancel the request itself. One that chose the ID must, because it
 			// may have had the grant as an event and believe in the lease.
-			s.insist(cancellation(who, request.Key, requestID, date), home)
+			cancel := cancellation(who, request.Key, requestID, date)
+			cancel.GetCancel().Operation = body.Id
+			s.insist(cancel, home)
 		}
 		s.after = append(s.after, func() { finish(&kestrelv1.OperationResult{Acquire: response}, err) })
 	}), nil
@@ -88,6 +92,8 @@ func checkAcquire(request *kestrelv1.AcquireRequest) error {
 		return invalidf("an acquire that keeps a lease cannot also create, queue for or label the record")
 	case request.RecallFor != 0 && (request.Create != nil || request.Queue || request.Bundle != "" || request.KeepFence != 0):
 		return invalidf("an acquire that recalls for another cannot also create, queue for, label or keep the record")
+	case request.SharesLease && !request.Recall:
+		return invalidf("only a recall can share the lease of another acquire")
 	case several && request.Bundle == "":
 		return invalidf("records that are created together need a bundle")
 	case request.Recall && (!request.Queue || request.Bundle != ""):
@@ -113,7 +119,7 @@ func creation(who caller, request *kestrelv1.AcquireRequest) (records []*wire.Mu
 }
 
 func cancellation(who caller, key string, requestID, date uint64) *wire.Operation {
-	body := who.operation(0)
+	body := who.operation()
 	body.Kind = &wire.Operation_Cancel{Cancel: &wire.Cancel{Key: key, Acquire: requestID ^ who.mask, Date: date}}
 	return body
 }
@@ -126,13 +132,12 @@ func (g *Server) cancel(who caller, request *kestrelv1.CancelRequest, finish fin
 	if who.session == 0 || request.RequestId == 0 {
 		return nil, invalidf("a cancel needs the acquire's session and request ID")
 	}
-	date := request.Renewal
-	if date == 0 {
-		if s, err := g.session(who); err == nil {
-			date = s.renewal.Load()
-		}
+	body := cancellation(who, request.Key, request.RequestId, request.Renewal)
+	if s, err := g.session(who); err == nil {
+		body.GetCancel().Date = cmp.Or(request.Renewal, s.renewal.Load())
+		body.GetCancel().Operation = who.operationID(request.RequestId, s.opening.Load())
 	}
-	return simple(cancellation(who, request.Key, request.RequestId, date), home, request.Key, finish), nil
+	return simple(body, home, request.Key, finish), nil
 }
 
 func (s *session) hasCapacity() bool {

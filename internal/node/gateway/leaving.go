@@ -48,7 +48,7 @@ func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessi
 	g.changed.notify()
 	for {
 		left, detachErr := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
-			op, at := s.who.operation(0), held.cursors[cell]
+			op, at := s.who.operation(), held.cursors[cell]
 			op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: at.Attachment, Successor: successor, Delivered: at.Position}}
 			return op
 		})
@@ -70,7 +70,7 @@ func (g *Server) followHomes(ctx context.Context, s *session, homes []string) (f
 	found.cursors = map[group.ID]*kestrelv1.Cursor{}
 	deadline, _ := ctx.Deadline()
 	for _, home := range slices.Compact(slices.Sorted(slices.Values(homes))) {
-		body, done := s.who.operation(0), make(chan error, 1)
+		body, done := s.who.operation(), make(chan error, 1)
 		body.Kind = &wire.Operation_Attach{Attach: &wire.Attach{Controller: s.certified.Load(), Home: home}}
 		g.config.Caller.Submit(&route.Operation{Body: body, Home: home, Deadline: deadline, Done: func(cell group.ID, result *wire.Result, err error) {
 			if err = resultError(result, err, home); err == nil && found.cursors[cell] == nil {

@@ -143,7 +143,7 @@ func (s *session) adjusted(l *link, succeeded bool) {
 
 // detach sends a Detach once the lock is released. Done runs under the lock.
 func (s *session) detach(cell group.ID, detach *wire.Detach, done func(*wire.Result, error)) {
-	body := s.who.operation(0)
+	body := s.who.operation()
 	body.Kind = &wire.Operation_Detach{Detach: detach}
 	s.submit(&route.Operation{Body: body, Cell: cell, Done: func(_ group.ID, result *wire.Result, err error) {
 		s.mu.Lock()

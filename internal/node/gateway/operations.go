@@ -111,7 +111,8 @@ func simple(body *wire.Operation, home, key string, finish finisher) *route.Oper
 			// The session may have a lease in a home that this node has missed, and gives up on an invalid release or cancel.
 			err = failf(kestrelv1.Failure_REFUSED, "%v", err)
 		}
-		finish(&kestrelv1.OperationResult{Versions: result.GetVersions(), Late: result.GetLate()}, resultError(result, err, key))
+		public := &kestrelv1.OperationResult{Versions: result.GetVersions(), Late: result.GetLate(), ReturnedFence: result.GetReturnedFence()}
+		finish(public, resultError(result, err, key))
 	}}
 }
 

@@ -379,7 +379,7 @@ func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *w
 // attach sends an Attach once the lock is released.
 func (s *session) attach(op *route.Operation, attach *wire.Attach, done func(*link, *wire.Result, error)) {
 	attach.Controller, attach.Home = s.certified.Load(), op.Home
-	op.Body = s.who.operation(0)
+	op.Body = s.who.operation()
 	op.Body.Kind = &wire.Operation_Attach{Attach: attach}
 	s.submit(s.attaching(op, op.Home != "", done))
 }

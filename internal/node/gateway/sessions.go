@@ -26,6 +26,8 @@ import (
 const (
 	minTokenBytes = 16
 	maxTokenBytes = 128
+	// maxAddressBytes has room for the longest host name, with a port and a scheme.
+	maxAddressBytes = 512
 	// maxSessions is how many sessions a node serves. One identity can have two thirds of them.
 	maxSessions = 6144
 	// maxCarried bounds the cursors, and the moving homes, that a session may present.
@@ -60,27 +62,24 @@ func newCaller(ctx context.Context, token string) caller {
 	return who
 }
 
-// operation starts an operation of the caller. Without a request ID the router draws its ID.
-func (c caller) operation(requestID uint64) *wire.Operation {
-	op := &wire.Operation{}
-	c.sign(op, requestID)
-	return op
+// operation starts an operation of the caller. Unless it is signed, the router draws its ID.
+func (c caller) operation() *wire.Operation {
+	return &wire.Operation{Identity: c.name, Session: c.session}
 }
 
-func (c caller) sign(op *wire.Operation, requestID uint64) {
+// signUnder gives an operation an ID that also depends on its scope, which no other session has: a write's or release's
+// fence, or the opening that an acquire comes through. So a session that has the token of a closed one, and counts its
+// requests alike, is not answered from that one's receipts.
+func (c caller) signUnder(op *wire.Operation, requestID, scope uint64) {
 	op.Identity, op.Session = c.name, c.session
 	if c.session != 0 && requestID != 0 {
-		op.Id = requestID ^ c.mask
+		op.Id = c.operationID(requestID, scope)
 	}
 }
 
-// signUnder is sign for an operation that needs a lease. The fence is part of its ID, so a session that has the
-// token of a closed one, and counts its requests alike, is not answered from that one's receipts.
-func (c caller) signUnder(op *wire.Operation, requestID, fence uint64) {
+func (c caller) operationID(requestID, scope uint64) uint64 {
 	const spread = 0xd1342543de82ef95
-	if c.sign(op, requestID); op.Id != 0 {
-		op.Id += fence * spread
-	}
+	return (requestID ^ c.mask) + scope*spread
 }
 
 func noSession(why string) failure { return failf(kestrelv1.Failure_NO_SESSION, "%s", why) }
@@ -115,8 +114,10 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		TtlMs:    cmp.Or(request.TtlMs, uint32(limits.DefaultTTL.Milliseconds())),
 		Pool:     request.Pool,
 		Failback: request.Failback,
+		Declines: request.Declines,
 		OwnSite:  g.ownSite(request),
 	}
+	controller.OwnAddress = g.ownAddress(request, controller)
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
 	}
@@ -142,6 +143,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		Session:         who.token,
 		Site:            controller.Site,
 		OwnSite:         controller.OwnSite,
+		OwnAddress:      s.controller.OwnAddress,
 		TtlMs:           controller.TtlMs,
 		RenewalPeriodMs: uint32(limits.RenewalPeriod.Milliseconds()),
 		Alternatives:    g.alternatives(),
@@ -163,6 +165,24 @@ func (g *Server) ownSite(request *kestrelv1.OpenSessionRequest) string {
 	return ""
 }
 
+// ownAddress is that of the controller's own node. It is the topology's, unless the client names one that this does not have.
+func (g *Server) ownAddress(request *kestrelv1.OpenSessionRequest, controller *wire.Controller) string {
+	carried, resolved := request.Site != "", controller.OwnSite != "" || request.OwnSite == g.config.Site
+	if request.OwnAddress != "" && (carried || !resolved) {
+		return request.OwnAddress
+	}
+	site, _ := g.config.Topology().Site(controller.BaseSite())
+	return site.Addr
+}
+
+// sameTerms reports whether an open session has the description with which it is opened again. The address does not count:
+// for a client that does not send it back, it changes with the topology.
+func sameTerms(open, again *wire.Controller) bool {
+	again = proto.CloneOf(again)
+	again.OwnAddress = open.OwnAddress
+	return proto.Equal(open, again)
+}
+
 func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kestrelv1.OpenSessionRequest) error {
 	switch {
 	case len(who.token) < minTokenBytes || len(who.token) > maxTokenBytes:
@@ -171,6 +191,8 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 		return invalidf("a session carries at most %d cursors and moving homes", maxCarried)
 	case strings.Contains(controller.Name, "@"):
 		return invalidf("a controller's name may not hold \"@\"")
+	case len(request.OwnAddress) > maxAddressBytes:
+		return invalidf("the own node's address is %d bytes; the limit is %d", len(request.OwnAddress), maxAddressBytes)
 	case request.Capacity > 0 && request.Pool == "":
 		return invalidf("a capacity needs a pool")
 	}
@@ -202,8 +224,8 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 	switch {
 	case g.leaving.Err() != nil:
 		return nil, noSession("this node is stopping")
-	case s != nil && (s.who.name != who.name || s.who.token != who.token || !proto.Equal(s.controller, controller)):
-		return nil, invalidf("the session is open with another name, site, TTL, pool or failback")
+	case s != nil && (s.who.name != who.name || s.who.token != who.token || !sameTerms(s.controller, controller)):
+		return nil, invalidf("the session is open with another name, site, TTL, pool, failback or declines")
 	case !held.open(who, attached || s != nil, request):
 		return nil, errNoConnections
 	case s != nil:

@@ -33,15 +33,16 @@ func (g *Server) findSuccessor(leaving *wire.Leaver, name string) *session {
 				named = append(named, s)
 			}
 		case own.Pool == "" || its.Pool != own.Pool || !its.SharesSite(own):
-		case its.Origin() == own.Origin() && s.who.name == leaving.Identity && (heir || its.Failback):
+		case its.Succeeds(own) && s.who.name == leaving.Identity && (heir || its.Failback):
 			named = append(named, s)
 		case heir && s.meets(own):
 			heirs = append(heirs, s)
 		}
 	}
-	kin := slices.DeleteFunc(slices.Clone(named), func(s *session) bool { return s.who.name != leaving.Identity || !s.meets(own) })
-	if len(kin) > 0 {
-		named = kin
+	named = preferring(named, func(s *session) bool { return s.who.name == leaving.Identity && s.meets(own) })
+	if name == "" {
+		// A retired site's controller has the same origin as its namesake at the neighbour.
+		named = preferring(named, func(s *session) bool { return s.controller.SharesAddress(own) })
 	}
 	switch {
 	case len(named) > 0:
@@ -50,6 +51,14 @@ func (g *Server) findSuccessor(leaving *wire.Leaver, name string) *session {
 		return heirs[0]
 	}
 	return nil
+}
+
+// preferring returns the sessions that match, or all if none does.
+func preferring(sessions []*session, match func(*session) bool) []*session {
+	if !slices.ContainsFunc(sessions, match) {
+		return sessions
+	}
+	return slices.DeleteFunc(sessions, func(s *session) bool { return !match(s) })
 }
 
 // meets reports whether the session may hold some of the same keys as another controller.
@@ -68,7 +77,7 @@ func (s *session) named(name string) bool {
 // replaces reports whether a successor takes the place of a session that leaves, and so must be attached to its
 // cells. A mere heir stands by where it has room.
 func (s *session) replaces(leaving *wire.Leaver, name string) bool {
-	return name != "" || s.controller.Origin() == leaving.Controller.Origin()
+	return name != "" || s.controller.Succeeds(leaving.Controller)
 }
 
 // prepareSuccessor returns the ID of a leaving session's successor, or zero. A session that has been carried

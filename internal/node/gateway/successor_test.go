@@ -67,7 +67,10 @@ func TestASessionClosesAtANeighbourThoughItsOwnNodeIsGone(t *testing.T) {
 
 // openAway opens a session through a client whose first node, that of r0-s1, does not answer yet.
 func (c *cluster) openAway(spec client.Controller) *client.Session {
-	first := c.nodes["r0-s1"].addr
+	return c.openAwayFrom(c.nodes["r0-s1"].addr, spec)
+}
+
+func (c *cluster) openAwayFrom(first string, spec client.Controller) *client.Session {
 	library, err := client.Dial([]string{first, c.nodes["r0-s0"].addr}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		if addr == first {
 			return nil, net.ErrClosed
@@ -129,4 +132,26 @@ func TestTheNeighboursNamesakeDoesNotTakeThePlaceOfASessionThatOpenedThere(t *te
 			require.GreaterOrEqual(t, len(next.Leases()), test.least)
 		})
 	}
+}
+
+// Both sessions open at r0-s0. The old one's site is in no topology any more, and the new one knows only its address.
+func TestAnUpgradeFindsItsSuccessorAfterItsSiteHasBeenRetired(t *testing.T) {
+	const retired = "retired.example:7401"
+	c := newCluster(t)
+	api, ttl := c.api("r0-s0", auth.Anyone), uint32(limits.MaximumTTL.Milliseconds())
+	old := &kestrelv1.OpenSessionRequest{Session: "a token of sixteen bytes", Name: "meter", Pool: "pool", TtlMs: ttl, Site: "gone", OwnAddress: retired}
+	_, err := api.OpenSession(c.ctx, old)
+	require.NoError(t, err)
+	keys := []string{"east/a", "east/b", "east/c"}
+	for _, key := range keys {
+		_, err = api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: old.Session, Key: key})
+		require.NoError(t, err)
+	}
+	meter := client.Controller{Name: "meter", Pool: "pool", Capacity: 1}
+	upgraded := c.openAwayFrom(retired, meter)
+	namesake := c.open(c.nodes["r0-s0"].addr, meter)
+	require.NoError(t, namesake.WaitStandby(c.ctx))
+	_, err = api.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: old.Session})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(upgraded.Leases()) == len(keys) }, patience, 10*time.Millisecond)
 }

@@ -10,29 +10,81 @@ import (
 	"example.com/kestrel/internal/shared/limits"
 )
 
-// This is a known issue: the cell finds the receipt of the first acquire, although the record has been free since.
-func TestAnAcquireThatRepeatsAClosedSessionsTokenAndIDStillGetsItsAnswer(t *testing.T) {
-	const owner, token, key = "the secret of the owner", "the secret of this job", "east/a"
-	c := newCluster(t)
-	api := c.api("r0-s0", auth.Anyone)
-	open := func(token string) {
-		_, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Session: token, Name: "job", TtlMs: uint32(limits.MaximumTTL.Milliseconds())})
-		require.NoError(t, err)
-	}
-	acquire := func(token string, id uint64) error {
-		_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: key, RequestId: id})
-		return err
-	}
-	open(owner)
-	require.NoError(t, acquire(owner, 1))
-	open(token)
-	requireFailure(t, kestrelv1.Failure_HELD, acquire(token, 1))
-	for _, token := range []string{token, owner} {
-		_, err := api.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: token})
-		require.NoError(t, err)
-	}
+// job opens sessions under one token, and numbers the requests of each from 1.
+type job struct {
+	*cluster
+	api   kestrelv1.OwnershipClient
+	token string
+}
 
-	open(token)
-	requireFailure(t, kestrelv1.Failure_HELD, acquire(token, 1))
-	require.NoError(t, acquire(token, 2))
+func (j job) open() job {
+	_, err := j.api.OpenSession(j.ctx, &kestrelv1.OpenSessionRequest{Session: j.token, Name: "job", TtlMs: uint32(limits.MaximumTTL.Milliseconds())})
+	require.NoError(j.t, err)
+	return j
+}
+
+func (j job) close() {
+	_, err := j.api.CloseSession(j.ctx, &kestrelv1.CloseSessionRequest{Session: j.token})
+	require.NoError(j.t, err)
+}
+
+func (j job) acquire(queue bool) (*kestrelv1.AcquireResponse, error) {
+	return j.api.Acquire(j.ctx, &kestrelv1.AcquireRequest{Session: j.token, Key: "east/a", RequestId: 1, Queue: queue})
+}
+
+func (j job) cancel() {
+	_, err := j.api.Cancel(j.ctx, &kestrelv1.CancelRequest{Session: j.token, Key: "east/a", RequestId: 1})
+	require.NoError(j.t, err)
+}
+
+func (c *cluster) newJob(site, token string) job { return job{c, c.api(site, auth.Anyone), token} }
+
+func TestAnAcquireThatRepeatsAClosedSessionsTokenAndIDGetsItsOwnAnswer(t *testing.T) {
+	c := newCluster(t)
+	owner := c.newJob("r0-s0", "the secret of the owner").open()
+	_, err := owner.acquire(false)
+	require.NoError(t, err)
+	j := c.newJob("r0-s0", "the secret of this job").open()
+	_, err = j.acquire(false)
+	requireFailure(t, kestrelv1.Failure_HELD, err)
+	j.close()
+	_, err = j.open().acquire(true)
+	require.NoError(t, err)
+	j.cancel()
+	j.close()
+	owner.close()
+
+	var fence uint64
+	for _, site := range []string{"r0-s0", "r0-s0", "r1-s1"} {
+		j = c.newJob(site, j.token).open()
+		answer, err := j.acquire(false)
+		require.NoError(t, err)
+		require.Greater(t, answer.Grant.GetFence(), fence)
+		require.EqualValues(t, 1, answer.Grant.RequestId)
+		fence = answer.Grant.Fence
+		j.close()
+	}
+}
+
+func TestACancelStopsItsAcquireThoughAClosedSessionHadItsID(t *testing.T) {
+	c := newCluster(t)
+	j := c.newJob("r0-s0", "the secret of this job").open()
+	_, err := j.acquire(false)
+	require.NoError(t, err)
+	j.close()
+
+	j.open().cancel()
+	_, err = j.acquire(false)
+	requireFailure(t, kestrelv1.Failure_REFUSED, err)
+}
+
+func TestACancelReachesItsAcquireThroughAnotherNode(t *testing.T) {
+	c := newCluster(t)
+	j := c.newJob("r0-s0", "the secret of this job").open()
+	_, err := j.acquire(false)
+	require.NoError(t, err)
+	c.newJob("r1-s1", j.token).open().cancel()
+	record, err := j.api.Get(c.ctx, &kestrelv1.GetRequest{Key: "east/a"})
+	require.NoError(t, err)
+	require.Empty(t, record.Record.Owner)
 }

@@ -39,7 +39,7 @@ func (s *session) confirmAnswers(now time.Time) (tried []chan struct{}) {
 		time.AfterFunc(answerLeavesIn-now.Sub(a.at), func() {
 			s.mu.Lock()
 			defer s.unlock()
-			body := s.who.operation(0)
+			body := s.who.operation()
 			body.Kind = &wire.Operation_Answered{Answered: a.Answered}
 			s.insistThen(body, limits.HomeOf(a.Key), func() { close(done) })
 		})

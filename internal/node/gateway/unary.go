@@ -27,7 +27,7 @@ func (g *Server) Acquire(ctx context.Context, request *kestrelv1.AcquireRequest)
 // Cancel implements kestrelv1.OwnershipServer.
 func (g *Server) Cancel(ctx context.Context, request *kestrelv1.CancelRequest) (*kestrelv1.CancelResponse, error) {
 	result, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}})
-	return &kestrelv1.CancelResponse{Late: result.GetLate()}, err
+	return &kestrelv1.CancelResponse{Late: result.GetLate(), ReturnedFence: result.GetReturnedFence()}, err
 }
 
 // Release implements kestrelv1.OwnershipServer.
@@ -71,7 +71,7 @@ func (g *Server) Revoke(ctx context.Context, request *kestrelv1.RevokeRequest) (
 	}
 	ctx, cancel := bound(ctx)
 	defer cancel()
-	body := who.operation(0)
+	body := who.operation()
 	body.Kind = &wire.Operation_Revoke{Revoke: &wire.Revoke{Key: request.Key, Force: request.Force}}
 	done := make(chan error, 1)
 	op := simple(body, home, request.Key, func(_ *kestrelv1.OperationResult, err error) { done <- err })
@@ -105,7 +105,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	}
 	for {
 		left, err := send(ctx, held.cells(), func(cell group.ID) *wire.Operation {
-			body := who.operation(0)
+			body := who.operation()
 			body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
 				Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
 				Delivered: held.cursors[cell].GetPosition(), OffDuty: request.OffDuty, Call: request.RequestId, Attempt: request.Attempt,
