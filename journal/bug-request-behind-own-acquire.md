@@ -8,5 +8,5 @@
   and its label (`history/request-drops-acquires-label`), and `Create` said `ErrExists` of a record that had just been deleted (`history/create-exists-from-stale-wait`).
 - **Not chosen:** two claims for one key, which would have to agree on whose cancel ends a lease that both may have been given.
 - **Cost:** one more field in the API and the log. If such a request gives up, its recall stands for as long as the acquire waits, so it is `ErrUnknown`.
-- **Tests:** the four cases, `TestARequestDoesNotWaitBehindItsSessionsPlaceInTheQueue` and `TestACreateAsksTheCellWhetherARecordThatItsSessionWaitsForExists` in `client`,
-  and `TestAWaitingAcquireBecomesARequestInItsOwnPlace` in `internal/core/lease`.
+- **Since replaced** by [a place for each call](facts-in-the-cell.md#a-second-acquire). `recall_for` stays in the API, which 0.5.0 documents.
+- **Tests:** the four cases, `client/places_test.go`, and `TestAWaitingAcquireBecomesARequestInItsOwnPlace` in `internal/core/lease`.

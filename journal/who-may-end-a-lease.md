@@ -41,8 +41,8 @@ made the caller the owner after it was told that it had failed.
 - Kept: the record remembers that acquire through failovers. The cancel clears the origin, frees a record that was free and is
   unwritten, and recalls it if it has already come back. Until the cancel is answered, the client refuses pushes of the key.
 
-One window is left: a failback that commits before the cancel, and whose push is already on its way when the cancel's answer arrives.
-The controller then has a true lease, and is recalled a moment later.
+One window was left, and is [now closed](facts-in-the-cell.md#a-failback-after-a-failed-acquire): a failback that commits before the cancel, and whose push is already on its way when the cancel's answer arrives.
+The controller then had a true lease, and was recalled a moment later.
 
 ## Old entries
 

@@ -177,6 +177,9 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 		}
 		if r.provisional = false; !granted {
 			r.commit()
+		} else if s.format >= replica.Format060 {
+			// The end of the lease would note this acquire as the one to which the restored origin is owed.
+			r.owner.acquire = 0
 		}
 	})
 	// An owner knows its record's label, so that stays until the lease is over.

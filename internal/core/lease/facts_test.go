@@ -135,3 +135,22 @@ func TestARequestThatSharesALeaseDoesNotRecallIt(t *testing.T) {
 		require.False(t, next.records[key].recalled, key)
 	}
 }
+
+// Sessions 1 and 2 both get the record and never hear of it. Their cancels come in the other order, and one is repeated.
+func TestACancelIsUndoneBehindALaterOne(t *testing.T) {
+	for _, undone := range []bool{true, false} {
+		c, first, second := newCell(t), acquire(1, "h/1"), acquire(2, "h/1")
+		c.ok(first)
+		c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+		c.ok(second)
+		c.ok(cancel(2, "h/1", second.Id))
+		if undone {
+			c.ok(cancel(1, "h/1", first.Id))
+		} else {
+			c.ok(cancel(2, "h/1", second.Id))
+		}
+		c.ok(standBy(1, 0))
+		c.planAndRecall(1)
+		require.Equal(t, undone, c.read("h/1").Owner == "", "the record fails back unless its own acquire was cancelled")
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
@@ -29,12 +30,17 @@ const (
 	// dropsDrains has a home move without its owners' drains, and dropsGrants without the grants that it overtook.
 	dropsDrains bug = "a move that forgets drains"
 	dropsGrants bug = "a move that loses handoffs"
+	// namesReceipts has a node give an acquire's operation the ID that its caller chose, and ignoresReturns
+	// has a client believe every push once its cancel is answered. hidesDeclines keeps that term from the cells.
+	namesReceipts  bug = "receipts under the caller's name"
+	ignoresReturns bug = "a late failback that is believed"
+	hidesDeclines  bug = "a cell that does not know who declines"
 	// ignoresHold has callers learn of an expiry as soon as it is applied.
 	ignoresHold bug = "heirs that do not wait"
 )
 
 func (b bug) altersCommands() bool {
-	return b == skipsFenceCheck || b == dropsDrains || b == dropsGrants
+	return b == skipsFenceCheck || b == dropsDrains || b == dropsGrants || b == hidesDeclines
 }
 
 // tamper changes a message on its way into a replica, to the same effect as a planted bug in there.
@@ -69,6 +75,10 @@ func (w *world) tamperWith(op *wire.Operation) {
 		}
 	case w.bug == dropsDrains && page != nil:
 		page.Sessions = nil
+	case w.bug == hidesDeclines:
+		if spec := cmp.Or(op.GetAcquire().GetController(), op.GetAttach().GetController()); spec != nil {
+			spec.Declines = false
+		}
 	case w.bug == dropsGrants && release != nil:
 		release.Unseen = false
 	}

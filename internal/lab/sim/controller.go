@@ -30,6 +30,7 @@ type controller struct {
 	holdings []*holding
 	claims   []*claim
 	moves    []*homeMove
+	requests
 	// past lists the leases that it has given up or lost.
 	past    []*holding
 	written int
@@ -74,6 +75,7 @@ func (w *world) addController(at *site, spec *wire.Controller, capacity uint32) 
 	}
 	w.counts.Sessions++
 	c := &controller{caller: w.newCaller(at), session: uint64(w.counts.Sessions), spec: spec, capacity: capacity}
+	c.requests, w.model.declining[c.session] = newRequests(), spec.Declines
 	w.controllers = append(w.controllers, c)
 	w.tell("%v starts: %v", c, spec)
 	c.renew()

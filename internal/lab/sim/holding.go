@@ -23,9 +23,10 @@ type holding struct {
 
 // claim is an acquire that has not been granted.
 type claim struct {
-	key  string
-	id   uint64
-	cell int
+	key string
+	// id is the controller's name for it, and operation the node's.
+	id, operation uint64
+	cell          int
 	// overtaken says that the stream has told of something that may concern the answer.
 	queued, overtaken bool
 }
@@ -72,13 +73,12 @@ func without[T comparable](items []T, item T) []T {
 }
 
 func (c *controller) acquire(key string, queue bool, bundle string) {
-	if c.holding(key) != nil || c.claim(key) != nil {
+	if c.holding(key) != nil || !c.mayClaim(key, queue) {
 		return
 	}
-	waiting := &claim{key: key, id: c.w.random.Uint64()}
-	c.claims = append(c.claims, waiting)
-	acquire := &wire.Acquire{Key: key, Queue: queue, Bundle: bundle, Controller: c.spec}
-	op := &operation{body: &wire.Operation{Id: waiting.id, Kind: &wire.Operation_Acquire{Acquire: acquire}}, home: homeOf(key)}
+	waiting := c.newClaim(key)
+	acquire := &wire.Acquire{Key: key, Queue: queue, Bundle: bundle, Controller: c.spec, Request: waiting.id}
+	op := &operation{body: &wire.Operation{Id: waiting.operation, Kind: &wire.Operation_Acquire{Acquire: acquire}}, home: homeOf(key)}
 	c.attaching(op, func(cell int, result *wire.Result) {
 		switch {
 		case !slices.Contains(c.claims, waiting):
@@ -94,15 +94,12 @@ func (c *controller) acquire(key string, queue bool, bundle string) {
 	})
 }
 
-func (c *controller) cancel(waiting *claim) {
-	c.claims = without(c.claims, waiting)
-	c.insist(homeOf(waiting.key), c.session, func(body *wire.Operation) {
-		body.Kind = &wire.Operation_Cancel{Cancel: &wire.Cancel{Key: waiting.key, Acquire: waiting.id}}
-	}, nil)
-}
-
 // hear takes the next item of a cell's stream.
 func (c *controller) hear(cell int, grant *wire.Grant) {
+	if c.delay != nil {
+		c.delay(grant)
+		return
+	}
 	c.w.tell("%v hears from cell %d: %v", c, cell, grant)
 	if grant.Kind == wire.Grant_GRANTED {
 		c.granted(cell, grant)
@@ -131,7 +128,7 @@ func (c *controller) hear(cell int, grant *wire.Grant) {
 func (c *controller) granted(cell int, grant *wire.Grant) {
 	c.w.model.checkGrant(grant)
 	c.links[cell].holds = true
-	h, waiting := c.holding(grant.Key), c.claim(grant.Key)
+	h := c.holding(grant.Key)
 	if h != nil && h.fence > grant.Fence {
 		return
 	}
@@ -140,16 +137,18 @@ func (c *controller) granted(cell int, grant *wire.Grant) {
 			c.drop(h)
 		}
 		h = &holding{key: grant.Key, fence: grant.Fence, version: grant.Version, cell: cell}
-		asked := waiting != nil && waiting.id == grant.Acquire
-		if pushed := grant.Acquire == 0 && !grant.Recalled && !grant.Repeated; !asked && !pushed || c.gaveUp(h) {
+		answered := find(c.claims, func(waiting *claim) bool { return waiting.key == grant.Key && waiting.id == grant.Acquire })
+		if grant.Acquire == 0 && c.fromFailedClaim(grant) {
+			c.release(h, &wire.Release{ToPool: true})
+			return
+		}
+		if pushed := grant.Acquire == 0 && !grant.Recalled && !grant.Repeated; answered == nil && !pushed || c.gaveUp(h) {
 			c.release(h, &wire.Release{ToPool: true, Unseen: grant.Repeated && grant.Acquire == 0 && !c.gaveUp(h)})
 			return
 		}
-		if c.holdings = append(c.holdings, h); asked {
-			c.claims = without(c.claims, waiting)
-		} else if waiting != nil && waiting.queued {
-			c.cancel(waiting)
-		}
+		c.holdings, c.claims = append(c.holdings, h), without(c.claims, answered)
+		c.leaveQueue(grant.Key)
+		c.w.model.checkTakenUp(c, h)
 	}
 	h.cell, h.moving, h.disputed = cell, false, h.disputed || h.cell != cell && !h.moving
 	c.w.model.checkBeliefs(c)

@@ -26,6 +26,8 @@ const (
 	readsAreCurrent rule = "reads are linearizable"
 	oneCellServes   rule = "one cell serves a home"
 	movesCarry      rule = "a move carries the grants and drains that are under way"
+	failedIsFinal   rule = "a failed acquire brings no lease"
+	straysGoBack    rule = "a declining session takes no record out of its pool"
 	editsSwap       rule = "a map changes only by compare-and-swap"
 	oneBeliever     rule = "nobody believes in a lease that has ended"
 	healthyOwners   rule = "a healthy owner does not expire"
@@ -51,6 +53,8 @@ type model struct {
 	commands map[uint64]*commandFate
 	// requests finds the command of a request, by its ID and sequence.
 	requests map[[2]uint64]*commandFate
+	// declining holds the sessions that decline, also once they are dead.
+	declining map[uint64]bool
 	cargo
 }
 
@@ -74,6 +78,7 @@ type modelRecord struct {
 	// expired has, by fence, when each lease expired that no caller has learnt to have ended.
 	expired map[uint64]time.Duration
 	history []datedFact
+	provenance
 }
 
 type datedFact struct {
@@ -91,7 +96,8 @@ func (w *world) newModel() model {
 	m := model{
 		w: w, records: map[string]*modelRecord{}, servedBy: map[string]int{},
 		issued: map[uint64]*operation{}, commands: map[uint64]*commandFate{}, requests: map[[2]uint64]*commandFate{},
-		cargo: cargo{drained: map[leaseName]string{}, undone: map[string]bool{}},
+		declining: map[uint64]bool{},
+		cargo:     cargo{drained: map[leaseName]string{}, undone: map[string]bool{}},
 	}
 	for _, key := range keys {
 		m.records[key] = &modelRecord{history: []datedFact{{}}, expired: map[uint64]time.Duration{}}
@@ -264,6 +270,7 @@ func (m *model) write(op *operation, mutation *wire.Mutation, version uint64) {
 	case version != r.version+1 || mutation.ExpectedVersion != nil && *mutation.ExpectedVersion != r.version:
 		m.w.fail(writesLast, "%v made version %d of %+v", op.body, version, r.fact)
 	}
+	r.strayFence = 0
 	r.value, r.version, r.sequence = string(mutation.Value), version, max(r.sequence, mutation.Sequence)
 	if mutation.Delete {
 		if mutation.Sequence == 0 {
@@ -318,6 +325,7 @@ func (m *model) observeRecord(l *ledger, key string, saved *wire.SavedRecord) {
 	if saved.Fence != r.fence || owned && (!r.owned || holder != r.holder) {
 		m.grant(key, saved.Fence, holder)
 	}
+	m.checkProvenance(key, saved, owned)
 	r.pushed, r.bundle = owned && saved.Owner.Acquire == 0 && !saved.Recalled, saved.Bundle
 	if r.owned = owned; saved.Version != r.version || string(saved.Value) != r.value {
 		m.w.fail(writesLast, "%s is %q at version %d, and should be %+v", key, saved.Value, saved.Version, r.fact)

@@ -16,7 +16,7 @@ func (w *world) hire(name string, at *site) {
 	}
 	spec := &wire.Controller{
 		Name: name, TtlMs: uint32(pick(w, w.ttls...).Milliseconds()), Pool: pick(w, "", "pool", "pool"), Failback: w.chance(0.4),
-		Prefixes: pick(w, nil, nil, nil, []string{"a/", "m/"}),
+		Prefixes: pick(w, nil, nil, nil, []string{"a/", "m/"}), Declines: w.counts.Sessions%3 == 0,
 	}
 	capacity := uint32(0)
 	if spec.Pool != "" {
