@@ -1813,7 +1813,7 @@ func (x *DrainSiteRequest) GetWatch() bool {
 type RetireSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// Go ahead even if groups would have fewer voters.
+	// Go ahead even if groups would no longer survive the loss of a region.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// Only check that the site can be retired.
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -1886,7 +1886,7 @@ type RetireRegionRequest struct {
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// The region that takes its cells. By default its first backup.
 	Successor string `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
-	// Go ahead even if groups would have fewer voters or no longer survive the loss of a region.
+	// Go ahead even if groups would no longer survive the loss of a region.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// As in DrainSiteRequest.
 	Watch         bool `protobuf:"varint,4,opt,name=watch,proto3" json:"watch,omitempty"`

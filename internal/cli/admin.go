@@ -189,7 +189,7 @@ func retireSiteCommand() *cobra.Command {
 		return c.begin(ctx, "site "+args[0]+" is retired: stop its node and revoke its certificate", &request.Watch,
 			func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.RetireSite(ctx, request) })
 	})
-	command.Flags().BoolVar(&request.Force, "force", false, "go ahead even if groups will have fewer voters")
+	command.Flags().BoolVar(&request.Force, "force", false, "go ahead even if one region will have most of a group's voters")
 	return command
 }
 

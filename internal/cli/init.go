@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/internal/config/provision"
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/placement"
 )
 
 func init() { commands = append(commands, initCommand) }
@@ -41,10 +42,16 @@ func initCommand() *cobra.Command {
 			out := command.OutOrStdout()
 			if update {
 				added, err := dir.Update(fleet, options)
+				if errors.Is(err, placement.ErrOneVoter) {
+					return codedError{exitUsage, err}
+				}
 				if err == nil {
 					fmt.Fprintf(out, "Updated the topology of %d sites. New sites: [%s]\n", fleet.SiteCount(), strings.Join(added, " "))
 				}
 				return err
+			}
+			if fleet.SiteCount() == 2 {
+				return usagef("two sites would have one voter, whose loss loses every record: list one site, or three or more")
 			}
 			if forRestore {
 				return initForRestore(out, dir, fleet, options)
@@ -54,11 +61,11 @@ func initCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			fmt.Fprintf(out, `Created cluster %s with %d sites in %d regions.
+			fmt.Fprintf(out, `Created cluster %s with %d sites in %d regions. %s
   %s: copy each to its site, then run 'kestrel format' once and 'kestrel node'
   %s: an operator's identity, for --identity
   %s: the certificate authority; keep it secret, and back it up
-`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"), dir.Operator(), dir.Authority())
+`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), describeVoters(fleet), dir.Site("NAME"), dir.Operator(), dir.Authority())
 			return nil
 		},
 	}
@@ -70,6 +77,10 @@ func initCommand() *cobra.Command {
 	return command
 }
 
+func describeVoters(fleet *topology.Topology) string {
+	return fmt.Sprintf("Voters in each group, for the life of the cluster: %d.", placement.FoundingVoters(fleet))
+}
+
 func initForRestore(out io.Writer, dir provision.Dir, fleet *topology.Topology, options provision.Options) error {
 	former, err := dir.InitForRestore(fleet, options)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -77,10 +88,11 @@ func initForRestore(out io.Writer, dir provision.Dir, fleet *topology.Topology, 
 	} else if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. Clients keep their certificates; the old nodes' are revoked.
+	fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. %s
+Clients keep their certificates; the old nodes' are revoked.
   %s: copy each to its site, then run 'kestrel format' on an empty data directory, and 'kestrel node'
   %s: the identity for a last backup of a former cluster, whose nodes the usual one now refuses
 Every home is closed until 'kestrel restore' has filled it.
-`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"), strings.Join(former, " or "))
+`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), describeVoters(fleet), dir.Site("NAME"), strings.Join(former, " or "))
 	return nil
 }

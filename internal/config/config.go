@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/yamlfile"
@@ -34,7 +35,9 @@ type Config struct {
 	Topology string `yaml:"topology"`
 	// Founding is the path of the maps that the cluster was founded with. A site that joins later has none.
 	Founding string `yaml:"founding,omitempty"`
-	DataDir  string `yaml:"data_dir"`
+	// Voters is set in a cluster whose groups grew under a release before 0.6.0: see [Config.LeastVoters].
+	Voters  int    `yaml:"voters,omitempty"`
+	DataDir string `yaml:"data_dir"`
 	// MarkDir must outlive the process but not the machine's boot: replicas keep there the marks
 	// that prove their disk current.
 	MarkDir  string     `yaml:"mark_dir,omitempty"`
@@ -89,6 +92,9 @@ func (c *Config) complete(base string) error {
 	if err := topology.CheckName(c.Site); err != nil {
 		return fmt.Errorf("site: %w", err)
 	}
+	if !slices.Contains([]int{0, 1, 3, 5}, c.Voters) {
+		return fmt.Errorf("voters is %d: a cluster's groups have 1, 3 or 5", c.Voters)
+	}
 	c.MarkDir = cmp.Or(c.MarkDir, filepath.Join(MarkRoot(c.ClusterID), c.Site))
 	for _, field := range []struct {
 		setting string
@@ -116,6 +122,19 @@ func (c *Config) complete(base string) error {
 		}
 	}
 	return nil
+}
+
+// LeastVoters is how many voters the cluster has at least. It comes from files that an old disk does not bring back.
+// Every release has given a fleet of three sites three voters or more, but a larger fleet may have kept those three.
+func (c *Config) LeastVoters(file *topology.Topology) int {
+	const smallestQuorum = 3
+	switch {
+	case c.Voters != 0:
+		return c.Voters
+	case file.SiteCount() >= smallestQuorum:
+		return smallestQuorum
+	}
+	return 1
 }
 
 // MarkRoot holds the default mark directories of all of a cluster's nodes on this machine.

@@ -54,9 +54,9 @@ func (n *Node) startMaps() (err error) {
 	}
 	news := cache.Watch()
 	n.Maps = mapcache.NewClient(mapcache.NewGossip(n.Site.Name, n.Network, cache, n.Topology), n.Caller)
-	n.origin = newOrigin(n.Topology(), n.founding)
-	n.beginInquiry()
+	n.origin = newOrigin(n.Topology(), n.Config.LeastVoters(n.Topology()), n.founding)
 	n.followMaps()
+	n.warnIfGrown()
 	n.Go("maps", func(ctx context.Context) error {
 		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
 		// with the known ones, until the node has found its cluster.
@@ -66,8 +66,6 @@ func (n *Node) startMaps() (err error) {
 			case <-ctx.Done():
 				return nil
 			case <-news:
-				n.followMaps()
-			case <-n.inquired:
 				n.followMaps()
 			case <-turn:
 				if atlas := n.Maps.Unconfirmed(); atlas != nil {
@@ -89,6 +87,14 @@ func (n *Node) startMaps() (err error) {
 		}
 	})
 	return nil
+}
+
+// warnIfGrown asks for the upgrade step of a cluster that an earlier release gave more voters than it was founded with.
+func (n *Node) warnIfGrown() {
+	founded, has := directory.Atlas(n.founding).Voters(), n.Maps.Atlas().Voters()
+	if founded > 0 && max(founded, n.origin.leastVoters) < has {
+		n.Log.Warn("the cluster has more voters than it was founded with: set voters in node.yaml, so that no disk from before can serve", "voters", has)
+	}
 }
 
 func (n *Node) followMaps() {
@@ -123,7 +129,7 @@ func (n *Node) takeTopology(atlas directory.Atlas) {
 	old := n.Topology()
 	if site, _ := atlas.Site(n.Site.Name); site != nil && atlas.Complete() {
 		fleet := atlas.Topology(old)
-		if n.origin.outgrown(atlas) || n.inquiring.Load() && n.origin.exceeds(fleet) {
+		if n.origin.outgrown(atlas) {
 			fleet = n.origin.file
 		}
 		if fleet.Settings != old.Settings || !reflect.DeepEqual(fleet.Regions, old.Regions) {
@@ -154,7 +160,6 @@ func (n *Node) startDirectory() error {
 		n.founding = nil
 		return n.Steward.Genesis(ctx, n.Config.DataDir, founding, n.origin.later, func() bool { return n.membership.Cluster().Incarnation != 0 })
 	})
-	n.Go("inquiry", n.inquire)
 	n.Go("incarnation", n.drawIncarnation)
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })
 	n.Go("steward", func(ctx context.Context) error { n.Steward.Run(ctx); return nil })

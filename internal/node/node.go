@@ -84,8 +84,6 @@ type Node struct {
 	checks     []readinessCheck
 	founding   []*wire.Map
 	origin     origin
-	inquiring  atomic.Bool
-	inquired   chan struct{}
 	topology   atomic.Pointer[topology.Topology]
 }
 

@@ -1418,12 +1418,7 @@ type Heartbeat struct {
 	// The receiver's view that the sender is copying.
 	Copying uint64 `protobuf:"varint,52,opt,name=copying,proto3" json:"copying,omitempty"`
 	// The sender's disk is used up, or has lately had no room for a copy of the state.
-	Exhausted bool `protobuf:"varint,53,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
-	// The last change of the voters that the sender has applied, or zero if its data does not say.
-	VotersIndex uint64 `protobuf:"varint,54,opt,name=voters_index,json=votersIndex,proto3" json:"voters_index,omitempty"`
-	// If the sender is the only voter: its log changes no voter after the first of these indexes, up to the second.
-	AloneSince    uint64 `protobuf:"varint,55,opt,name=alone_since,json=aloneSince,proto3" json:"alone_since,omitempty"`
-	AloneUntil    uint64 `protobuf:"varint,56,opt,name=alone_until,json=aloneUntil,proto3" json:"alone_until,omitempty"`
+	Exhausted     bool `protobuf:"varint,53,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,27 +1689,6 @@ func (x *Heartbeat) GetExhausted() bool {
 		return x.Exhausted
 	}
 	return false
-}
-
-func (x *Heartbeat) GetVotersIndex() uint64 {
-	if x != nil {
-		return x.VotersIndex
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetAloneSince() uint64 {
-	if x != nil {
-		return x.AloneSince
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetAloneUntil() uint64 {
-	if x != nil {
-		return x.AloneUntil
-	}
-	return 0
 }
 
 // History is what a disk from before stamps can show of whose it is.
@@ -3255,7 +3229,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xc9\b\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xe4\a\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3294,12 +3268,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
 	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
-	"\texhausted\x185 \x01(\bR\texhausted\x12!\n" +
-	"\fvoters_index\x186 \x01(\x04R\vvotersIndex\x12\x1f\n" +
-	"\valone_since\x187 \x01(\x04R\n" +
-	"aloneSince\x12\x1f\n" +
-	"\valone_until\x188 \x01(\x04R\n" +
-	"aloneUntilJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
+	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +

@@ -54,8 +54,8 @@ func TestEveryDirectoryIsSyncedAfterItsLastChange(t *testing.T) {
 		}))
 	}
 	dir, options := Dir(filepath.Join(root, "new", "fleet")), Options{DataRoot: "/data"}
-	check("init", dir.Init(topologytest.Reference(1, 2), options))
-	_, err := dir.Update(topologytest.Reference(1, 3), options)
+	check("init", dir.Init(topologytest.Reference(1, 3), options))
+	_, err := dir.Update(topologytest.Reference(1, 4), options)
 	check("init --update", err)
 	_, err = dir.Issue(filepath.Join(root, "identities", "ann"), auth.Identity{Role: auth.RoleOperator, Name: "ann"}, nil, time.Hour)
 	check("cert issue", err)

@@ -16,6 +16,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/yamlfile"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
@@ -180,7 +182,33 @@ func (d Dir) Update(fleet *topology.Topology, options Options) (added []string, 
 	if _, err := os.Stat(d.founding()); err != nil {
 		return nil, fmt.Errorf("%s holds no cluster, or its creation was cut short: %w", d, err)
 	}
+	if err := d.checkGrowth(fleet); err != nil {
+		return nil, err
+	}
 	return d.update(fleet, options)
+}
+
+// checkGrowth refuses a new site if the cluster was founded with one voter, and no earlier release has given it a third site.
+func (d Dir) checkGrowth(fleet *topology.Topology) error {
+	const smallestQuorum = 3
+	sites, err := fs.Glob(os.DirFS(d.Site("")), "*/"+configFile)
+	if err != nil || len(sites) == 0 || len(sites) >= smallestQuorum {
+		return err
+	}
+	cfg, err := config.Load(d.Site(sites[0]))
+	if err != nil {
+		return err
+	}
+	founding, _, err := mapfile.Read(d.founding(), cfg.ClusterID)
+	if err != nil || directory.Atlas(founding).Voters() > 1 {
+		return err
+	}
+	for site := range fleet.Sites() {
+		if directory.Home(directory.Atlas(founding).Root(), site.Name) == nil && !slices.Contains(sites, site.Name+"/"+configFile) {
+			return fmt.Errorf("site %s: %w", site.Name, placement.ErrOneVoter)
+		}
+	}
+	return nil
 }
 
 // AddFounders provisions sites that the cluster begins with and that Options.Only kept from Init.

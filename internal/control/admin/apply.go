@@ -65,7 +65,7 @@ func (s *Server) answeringSites(ctx context.Context) *topology.Topology {
 }
 
 func plannerFor(fleet *topology.Topology, atlas directory.Atlas) *placement.Planner {
-	planner := placement.NewPlanner(fleet)
+	planner := placement.NewPlanner(fleet, atlas.Voters())
 	for _, placed := range atlas.Groups() {
 		planner.Add(placed.ID, placed.Desired)
 	}
@@ -100,7 +100,7 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 	if !atlas.Complete() {
 		return a, failf(route.ErrRefused, "this site does not have every region's map yet")
 	}
-	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive)); err != nil {
+	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive), checkGrowth(atlas, file)); err != nil {
 		return a, err
 	}
 	if settings := directory.SettingsEntry(file.Settings); !proto.Equal(settings, atlas.Root().Settings) {
@@ -155,6 +155,19 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 		}
 	}
 	return a, a.validate()
+}
+
+// checkGrowth refuses new sites in a cluster of one voter, which they would make no safer.
+func checkGrowth(atlas directory.Atlas, file *topology.Topology) error {
+	if atlas.Voters() > 1 {
+		return nil
+	}
+	for site := range file.Sites() {
+		if entry, _ := atlas.Site(site.Name); entry == nil {
+			return failf(route.ErrInvalid, "site %s: %v", site.Name, placement.ErrOneVoter)
+		}
+	}
+	return nil
 }
 
 // checkRevivals refuses a name that the file would not bring back. One that is in service passes, so that the call can be repeated.
@@ -213,7 +226,7 @@ func retiredFrom(atlas directory.Atlas, region, site string) bool {
 }
 
 // addRegion founds the region's quorum on sites that run already, since a group needs all its founders.
-// Repair moves it home once the region has started.
+// The region's own sites take only the seats that are left over. Repair moves it home once the region has started.
 func (a *application) addRegion(id group.ID, region topology.Region, founders *topology.Topology) error {
 	if len(founders.Regions) == 0 {
 		return failf(route.ErrRefused, "no site answers that could found the quorum of region %s", region.Name)
@@ -222,6 +235,15 @@ func (a *application) addRegion(id group.ID, region topology.Region, founders *t
 		return cmp.Compare(region.RoundTrips[a.Name], region.RoundTrips[b.Name])
 	})
 	voters := plannerFor(founders, a.atlas).Voters(id, nearest.Name, nil, func(string) bool { return true })
+	if voters == nil {
+		for site := range founders.Sites() {
+			voters = append(voters, site.Name)
+		}
+		if voters = append(voters, region.SiteNames()...); len(voters) < a.atlas.Voters() {
+			return failf(route.ErrRefused, "the quorum of region %s needs %d sites, and with its own only %d answer", region.Name, a.atlas.Voters(), len(voters))
+		}
+		voters = voters[:a.atlas.Voters()]
+	}
 	// The file need not list a region that is being retired. It then counts as far away.
 	region.RoundTrips = maps.Clone(region.RoundTrips)
 	for _, other := range a.atlas.Regions() {

@@ -1,7 +1,6 @@
 package admin_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config/provision"
 	"example.com/kestrel/internal/config/topology"
-	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 )
 
@@ -101,11 +99,13 @@ func TestTheClusterCarriesOutADrainAndARetirement(t *testing.T) {
 }
 
 func TestANodeWithoutMapsAnswersForNoFleet(t *testing.T) {
-	o := start(t, "r0-s0", 1)
-	added, err := o.Grow([]int{2})
+	o := start(t, "r0-s0", 3)
+	added, err := o.Grow([]int{4})
 	require.NoError(t, err)
-	o.Expect(0, "add site r0-s1", "admin", "apply", o.Files.Topology())
-	o.At.Kill()
+	o.Expect(0, "add site r0-s3", "admin", "apply", o.Files.Topology())
+	for _, founder := range o.Sites[:3] {
+		founder.Kill()
+	}
 	o.At = added[0]
 	require.NoError(t, o.At.Start())
 	require.Eventually(t, func() bool { _, exit := o.Run("status"); return exit == 0 }, launchtest.Patience, 100*time.Millisecond)
@@ -136,80 +136,6 @@ func TestAFounderWithANewDiskFindsSitesThatHaveMoved(t *testing.T) {
 	require.NoError(t, o.At.Wipe())
 	require.NoError(t, o.At.Start())
 	launchtest.WaitReady(t, o.Cluster, o.At)
-}
-
-func TestTheOnlyFounderOfAGrownClusterIsNotAloneOnANewDisk(t *testing.T) {
-	o := start(t, "r0-s0", 1)
-	first := o.At
-	file := filepath.Join(o.Files.Site(first.Name), "topology.yaml")
-	founding, err := os.ReadFile(file)
-	require.NoError(t, err)
-	added, err := o.Grow([]int{3})
-	require.NoError(t, err)
-	o.Expect(0, "add site r0-s2", "admin", "apply", o.Files.Topology())
-	require.NoError(t, o.Start())
-	launchtest.WaitReady(t, o.Cluster, added...)
-	o.await("three voters everywhere", func(status *kestrelv1.StatusResponse) bool {
-		return healthy(status) && !slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return len(g.Voters) < 3 })
-	})
-	_, session := o.session("writer")
-	_, err = session.Create(t.Context(), "r0-s0/key", []byte("saved"))
-	require.NoError(t, err)
-	require.NoError(t, session.Close(t.Context()))
-
-	// The others are stopped, so that it cannot hear from them first.
-	restart := func(prepare func() error) {
-		for _, site := range o.Sites {
-			site.Kill()
-		}
-		require.NoError(t, errors.Join(first.Wipe(), prepare(), first.Start()))
-	}
-	restart(func() error { return datadir.Format(first.DataDir) })
-	awaitOutput := func(text string, args ...string) {
-		require.Eventually(t, func() bool {
-			output, _ := o.Run(args...)
-			return strings.Contains(output, text)
-		}, launchtest.Patience, 100*time.Millisecond, text)
-	}
-	require.Eventually(t, func() bool {
-		log, _ := os.ReadFile(first.LogFile)
-		return strings.Contains(string(log), "waiting to found a group")
-	}, launchtest.Patience, 100*time.Millisecond)
-	require.NoError(t, o.Start())
-	awaitOutput("saved", "get", "r0-s0/key", "--timeout", "2s")
-
-	restart(func() error { return errors.Join(os.Remove(file), os.WriteFile(file, founding, 0o600)) })
-	awaitOutput("knows of no other site", "search", "cpu > 0", "--timeout", "2s")
-}
-
-func TestTheOnlyFounderOfAGrownClusterIsNotAloneOnAnOldDisk(t *testing.T) {
-	o := start(t, "r0-s0", 1)
-	first, image := o.At, filepath.Join(t.TempDir(), "image")
-	first.Stop()
-	require.NoError(t, os.CopyFS(image, os.DirFS(first.DataDir)))
-
-	// A reboot between the edit of the file and its application must not wait for the new sites.
-	added, err := o.Grow([]int{3})
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(first.Reboot(), first.Start()))
-	launchtest.WaitReady(t, o.Cluster, first)
-	o.Expect(0, "add site r0-s2", "admin", "apply", o.Files.Topology())
-	require.NoError(t, o.Start())
-	launchtest.WaitReady(t, o.Cluster, added...)
-	o.await("three voters everywhere", func(status *kestrelv1.StatusResponse) bool {
-		return healthy(status) && !slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return len(g.Voters) < 3 })
-	})
-	_, session := o.session("writer")
-	_, err = session.Create(t.Context(), "r0-s0/key", []byte("saved"))
-	require.NoError(t, err)
-	require.NoError(t, session.Close(t.Context()))
-
-	require.NoError(t, errors.Join(first.Wipe(), os.Remove(first.LogFile), os.Mkdir(first.DataDir, 0o700), os.CopyFS(first.DataDir, os.DirFS(image)), first.Start()))
-	launchtest.WaitReady(t, o.Cluster, first)
-	o.Expect(0, "saved", "get", "r0-s0/key")
-	log, err := os.ReadFile(first.LogFile)
-	require.NoError(t, err)
-	require.NotContains(t, string(log), "won a recovery election")
 }
 
 func TestADrainEndsWithoutAnotherRegionsQuorum(t *testing.T) {

@@ -34,7 +34,7 @@ func TestALostRegionIsRepairedAndRetired(t *testing.T) {
 	o.Expect(0, "region r0 is retired", "admin", "retire-region", "r0")
 	o.Expect(0, "region r0 is retired", "admin", "retire-region", "r0")
 	o.Expect(6, "there is no region", "admin", "retire-region", "r9")
-	o.Expect(4, "would not survive", "admin", "retire-region", "r1")
+	o.Expect(4, "too few sites would be left", "admin", "retire-region", "r1")
 	o.Expect(2, "region r0 has been retired", "admin", "apply", o.Files.Topology())
 	if cell := groupNamed(o.Status(), "cell-1-1"); cell.GetRegion() != "r1" {
 		t.Fatalf("the cell of r0 is %v", cell)
@@ -105,7 +105,8 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 	o.Expect(2, "must start with a letter or digit", "admin", "add-home", "a/b", "r0")
 	o.Expect(4, "exists already, in region r1", "admin", "add-home", "r1-s0", "r0")
 	o.Expect(2, "at most 8 cells", "admin", "grow", "r0", "9")
-	o.Expect(4, "3 voters instead of 5", "admin", "retire-site", "r0-s1")
+	o.Expect(4, "too few sites would be left for the 5 voters", "admin", "retire-site", "r0-s1")
+	o.Expect(4, "Changing the number of voters", "admin", "retire-site", "r0-s1", "--force")
 	o.Expect(4, "last site of its region", "admin", "retire-site", "r2-s0")
 	o.Expect(2, "topology", "admin", "apply", o.Files.Config("r0-s0"))
 	o.Expect(0, "survives the loss of any one region or of any 2 sites", "status")

@@ -96,7 +96,7 @@ func missingSite(name string) error { return failf(errNotFound, "there is no sit
 // fits reports whether the sites that may be given replicas have room for a group's voters.
 func (s *Server) fits(atlas directory.Atlas) bool {
 	open := atlas.OpenSites()
-	return placement.NewPlanner(atlas.Staying(s.Steward.Topology())).Fits(func(site string) bool { return open[site] })
+	return placement.NewPlanner(atlas.Staying(s.Steward.Topology()), atlas.Voters()).Fits(func(site string) bool { return open[site] })
 }
 
 // RetireSite implements kestrelv1.AdminServer.
@@ -184,16 +184,21 @@ func (s *Server) checkShrinking(atlas directory.Atlas, m *wire.Map, change *wire
 		}
 	}
 	regionsBefore, regionsAfter := startedRegions(before), startedRegions(after)
-	switch had, left := placement.NewPlanner(before).Size(), placement.NewPlanner(after).Size(); {
+	voters := overview.Count(atlas.Voters(), "voter")
+	switch had, left := placement.NewPlanner(before, atlas.Voters()), placement.NewPlanner(after, atlas.Voters()); {
 	case regionsAfter == 0:
 		return failf(route.ErrRefused, "no site that has ever run would be left")
+	case !left.HasSites():
+		return failf(route.ErrRefused, "too few sites would be left for the %s of each group, and %s", voters, placement.Resizing)
+	case vacating && !placement.Movable(atlas.Voters()):
+		return failf(route.ErrRefused, "an only voter stays at its site, and %s", placement.Resizing)
 	case vacating && len(drained) > 0 && !s.fits(shrunk):
 		return failf(route.ErrRefused, "its replicas would have nowhere to go while these sites are drained: %s", strings.Join(drained, " "))
 	case force:
 	case regionsBefore >= 3 && regionsAfter < 3:
 		return failf(route.ErrRefused, "with %s left, records would not survive the loss of one; force goes ahead", overview.Count(regionsAfter, "region"))
-	case left < had:
-		return failf(route.ErrRefused, "groups would have %s instead of %d; force goes ahead", overview.Count(left, "voter"), had)
+	case had.OutlivesRegions() && !left.OutlivesRegions():
+		return failf(route.ErrRefused, "one region would have most of the %s of each group, and records would not survive its loss; force goes ahead", voters)
 	}
 	return nil
 }

@@ -67,8 +67,8 @@ func TestAnAbandonedRestoreLeavesClosedHomes(t *testing.T) {
 
 func TestABackupNamesAHomeThatARestoreHasYetToPlace(t *testing.T) {
 	t.Parallel()
-	o := start(t, 1)
-	_, err := o.Grow([]int{1, 1})
+	o := start(t, 3)
+	_, err := o.Grow([]int{3, 1})
 	require.NoError(t, err)
 	o.Expect(0, "add region r1", "admin", "apply", o.Files.Topology())
 	summary := &kestrelv1.BackupSummary{Fence: 9, Homes: []*kestrelv1.BackupHome{{Name: "extra", Region: "r1", Revision: 1}}}
@@ -98,7 +98,7 @@ func (o *operator) replace() {
 
 func TestOnlyAWholeBackupOpensOtherHomesAndCopiesSpendGenerations(t *testing.T) {
 	t.Parallel()
-	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2}, ClientTLS: true})
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{3}, ClientTLS: true})
 	o := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
 	admin := func(exit int, text string, args ...string) {
 		t.Helper()
@@ -330,7 +330,7 @@ func TestAFileThatMayLackHomesDoesNotEndTheWaitForThem(t *testing.T) {
 
 func TestNoHomeOpensWhileARestoreWaitsForTheOldLeases(t *testing.T) {
 	t.Parallel()
-	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2}, ClientTLS: true})
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{3}, ClientTLS: true})
 	o := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
 	admin := func(exit int, text string, args ...string) {
 		t.Helper()

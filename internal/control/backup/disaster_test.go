@@ -87,7 +87,7 @@ func TestSitesThatAreFormattedAgainDoNotStandForALedger(t *testing.T) {
 
 func TestRestoreKeepsTheAuthority(t *testing.T) {
 	t.Parallel()
-	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2}, ClientTLS: true})
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{3}, ClientTLS: true})
 	o, dir := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}, t.TempDir()
 	as := func(identity string, exit int, text string, args ...string) string {
 		t.Helper()
@@ -111,6 +111,8 @@ func TestRestoreKeepsTheAuthority(t *testing.T) {
 	stray := o.Sites[1]
 	stray.Stop()
 	o.At.Kill()
+	third := o.Sites[2]
+	require.NoError(t, third.Wipe())
 	formerID := clusterOf(t, o.Files.Config(stray.Name))
 	topology, err := os.ReadFile(o.Files.Topology())
 	require.NoError(t, err)
@@ -125,6 +127,7 @@ func TestRestoreKeepsTheAuthority(t *testing.T) {
 	require.Contains(t, o.At.LogTail(), "in cluster "+formerID)
 
 	require.NoError(t, errors.Join(o.At.Wipe(), datadir.Format(o.At.DataDir), o.At.Start()))
+	require.NoError(t, errors.Join(datadir.Format(third.DataDir), third.Start()))
 	// The former site's files are two levels deeper, and its data directory is named relative to them.
 	strayFiles := o.Files.Site(stray.Name)
 	require.NoError(t, os.Rename(filepath.Join(string(o.Files), "former", formerID, "sites", stray.Name), strayFiles))

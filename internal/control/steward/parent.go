@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -221,7 +220,7 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 	for _, quorum := range own.Quorums {
 		id := group.ID(quorum.Group)
 		status := leaders[id]
-		if status == nil || leftBehind(status, quorum) {
+		if status == nil {
 			continue
 		}
 		calls.Go(func() {
@@ -238,12 +237,6 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 		})
 	}
 	calls.Wait()
-}
-
-// leftBehind reports whether a leader is an only voter from before the map's voters. To change its membership would make that look the newest.
-func leftBehind(status *wire.ReplicaStatus, quorum *wire.Quorum) bool {
-	voters := probe.Voters(status)
-	return len(voters) == 1 && status.MembersIndex < quorum.MembersIndex && !slices.Equal(voters, quorum.Voters)
 }
 
 // createHomes takes the floor of fences from the root itself, since a restore may have raised it

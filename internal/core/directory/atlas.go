@@ -41,6 +41,9 @@ func (a Atlas) Map(id group.ID) *wire.Map { return Find(a, id) }
 // Root is the root's map, or nil.
 func (a Atlas) Root() *wire.Map { return a.Map(group.Root) }
 
+// Voters is how many voters the cluster's groups have, which is fixed when it is founded. It is zero without the root's map.
+func (a Atlas) Voters() int { return len(Quorum(a.Root(), group.Root).GetDesired()) }
+
 // Complete reports whether there is a map of the root and of each of its regions.
 func (a Atlas) Complete() bool {
 	return a.Root() != nil && !slices.ContainsFunc(a.Regions(), func(r *wire.RegionEntry) bool { return a.Map(group.ID(r.Group)) == nil })

@@ -50,7 +50,7 @@ func TestGenesisSurvivesAnyRegion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fleet := drawFleet(t)
 		homes := map[string]int{}
-		planner := placement.NewPlanner(fleet)
+		planner := placement.NewPlanner(fleet, placement.FoundingVoters(fleet))
 		groups := placement.Genesis(fleet)
 		for _, g := range groups {
 			planner.Add(g.ID, g.Voters)
@@ -82,7 +82,7 @@ func TestRepairKeepsTheRulesAndReturns(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fleet := drawFleet(t)
 		g := rapid.SampledFrom(placement.Genesis(fleet)).Draw(t, "group")
-		planner, voters := placement.NewPlanner(fleet), g.Voters
+		planner, voters := placement.NewPlanner(fleet, placement.FoundingVoters(fleet)), g.Voters
 		for range 3 {
 			down := map[string]bool{}
 			for site := range fleet.Sites() {
@@ -114,6 +114,27 @@ func TestRepairKeepsTheRulesAndReturns(t *testing.T) {
 	})
 }
 
+func TestAGroupKeepsItsSizeInAnyOtherFleet(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		founded, later := drawFleet(t), drawFleet(t)
+		g := placement.Genesis(founded)[0]
+		planner := placement.NewPlanner(later, len(g.Voters))
+		next := planner.Voters(g.ID, "r0", g.Voters, func(string) bool { return true })
+		require.Len(t, next, len(g.Voters))
+		require.Equal(t, later.SiteCount() >= len(next), planner.HasSites())
+		if len(next) == 1 {
+			require.Equal(t, g.Voters, planner.Voters(g.ID, "r0", g.Voters, func(site string) bool { return site != g.Voters[0] }))
+			return
+		}
+		for _, site := range next {
+			require.True(t, !planner.HasSites() || later.RegionOf(site) != "", "%s has left the fleet", site)
+		}
+		if planner.OutlivesRegions() {
+			checkRules(t, later, next)
+		}
+	})
+}
+
 func TestSpreadOnTheReferenceMap(t *testing.T) {
 	for _, test := range []struct {
 		regions            int
@@ -132,7 +153,7 @@ func TestSpreadOnTheReferenceMap(t *testing.T) {
 		fleet := topologytest.Reference(test.regions, 10)
 		fleet.Settings.VoterSpread = test.spread
 		cell := placement.Genesis(fleet)[2]
-		voters := placement.NewPlanner(fleet).Voters(cell.ID, "r0", cell.Voters, func(site string) bool { return fleet.RegionOf(site) != test.dark })
+		voters := placement.NewPlanner(fleet, placement.FoundingVoters(fleet)).Voters(cell.ID, "r0", cell.Voters, func(site string) bool { return fleet.RegionOf(site) != test.dark })
 		if got := fmt.Sprint(regionsOf(fleet, voters)); got != test.want {
 			t.Errorf("%+v: got %s", test, got)
 		}
@@ -223,7 +244,7 @@ func TestAVoterLeavesASiteThatHasAnotherRole(t *testing.T) {
 	cell := placement.Genesis(fleet)[2]
 	for _, site := range placement.RolesOf(fleet, "r0").All() {
 		voters := slices.Replace(slices.Clone(cell.Voters), 1, 2, site)
-		planner := placement.NewPlanner(fleet)
+		planner := placement.NewPlanner(fleet, placement.FoundingVoters(fleet))
 		planner.Add(cell.ID, voters)
 		require.NotContains(t, planner.Evened(cell.ID, voters, func(string) bool { return true }), site)
 	}

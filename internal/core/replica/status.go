@@ -100,6 +100,14 @@ func (r *Replica) Vouching() (view uint64, quorum int) {
 	return r.membership.VotersIndex, quorum
 }
 
+// Quorum is how many votes the replica's membership needs, or the larger half of one that is changing.
+func (r *Replica) Quorum() (quorum int) {
+	for _, half := range r.membership.halves() {
+		quorum = max(quorum, len(half)/2+1)
+	}
+	return quorum
+}
+
 // LastIndex is the index of the last entry on disk.
 func (r *Replica) LastIndex() uint64 {
 	_, index := r.log.last()
