@@ -114,7 +114,10 @@ func TestEmptyDiskCatchesUp(t *testing.T) {
 		emptied.crash()
 		emptied.damageDisk(wiped)
 		emptied.start()
-		s.healAll()
+		// At a site that stays up, so that any expiry is a false one.
+		s.addController(s.byName["E2"], &wire.Controller{Name: "heir", Pool: "pool"}, 100)
+		s.runFor(time.Second)
+		s.settle()
 		require.NotEqual(t, before, emptied.images[0].identity.Replica)
 		// The cell now needs the replica that was empty.
 		s.byName["A1"].crash()

@@ -127,7 +127,7 @@ func (s scene) hoard(c *controller, leases int) {
 			Id: s.random.Uint64(), Session: c.session, Identity: identity, Kind: &wire.Operation_Acquire{Acquire: acquire},
 		})
 	}
-	c.request(0, &wire.Request{Command: wire.Encode(command)}, func(*wire.Reply) {})
+	c.requestAt(s.cell.leader().name, 0, &wire.Request{Command: wire.Encode(command)}, func(*wire.Reply) {})
 	s.await(5*time.Second, "the leases", func() bool { return s.cell.stats().Records > uint64(leases) })
 }
 
