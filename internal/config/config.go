@@ -40,11 +40,16 @@ type Config struct {
 	DataDir string `yaml:"data_dir"`
 	// MarkDir must outlive the process but not the machine's boot: replicas keep there the marks
 	// that prove their disk current.
-	MarkDir  string     `yaml:"mark_dir,omitempty"`
-	TLS      pki.Files  `yaml:"tls"`
-	Listen   Listen     `yaml:"listen,omitempty"`
-	LogLevel slog.Level `yaml:"log_level,omitempty"`
-	Lab      Lab        `yaml:"lab,omitempty"`
+	MarkDir string `yaml:"mark_dir,omitempty"`
+	// DurableMarkDir, if set, holds the marks instead, synced to a device other than the data's. They then outlive
+	// a power cut, so a group restarts with a bare majority and no operator. It is off because it adds a sync to every
+	// write, and because an image of both devices passes for current, which loses writes. Turn it on where power
+	// fails, nobody is on call, and that device is never imaged or restored. See journal/durable-marks.md.
+	DurableMarkDir string     `yaml:"durable_mark_dir,omitempty"`
+	TLS            pki.Files  `yaml:"tls"`
+	Listen         Listen     `yaml:"listen,omitempty"`
+	LogLevel       slog.Level `yaml:"log_level,omitempty"`
+	Lab            Lab        `yaml:"lab,omitempty"`
 }
 
 // Listen holds the addresses to bind where they differ from the topology's, as behind NAT.
@@ -112,6 +117,9 @@ func (c *Config) complete(base string) error {
 	}
 	if c.Founding != "" && !filepath.IsAbs(c.Founding) {
 		c.Founding = filepath.Join(base, c.Founding)
+	}
+	if c.DurableMarkDir != "" && !filepath.IsAbs(c.DurableMarkDir) {
+		c.DurableMarkDir = filepath.Join(base, c.DurableMarkDir)
 	}
 	if within, err := filepath.Rel(c.DataDir, c.MarkDir); err == nil && filepath.IsLocal(within) {
 		return errors.New("mark_dir is inside data_dir: a restored disk would bring its old marks along and pass for current")

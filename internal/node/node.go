@@ -109,7 +109,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := datadir.MakePrivate(cfg.MarkDir); err != nil && !errors.Is(err, datadir.ErrNotPrivate) {
+	if err := host.CheckDurableMarks(cfg.DurableMarkDir, cfg.DataDir); err != nil {
 		return err
 	}
 

@@ -20,7 +20,7 @@ const resignTimeout = 3 * time.Second
 func (n *Node) startReplicas() (err error) {
 	network := &heldNetwork{Network: n.Network}
 	n.Host, err = host.New(host.Config{
-		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, Network: network,
+		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, DurableMarkDir: n.Config.DurableMarkDir, Network: network,
 		Topology: n.Topology, Roster: n.Routes, Retired: n.retired, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
 		Mapped:    func(id group.ID) *wire.Quorum { return n.Maps.Atlas().Quorum(id) },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, LeastVoters: n.origin.leastVoters,

@@ -36,6 +36,8 @@ const (
 	Trust_PROVEN Trust = 3
 	// It has only the founding state, and has been told since it started that the group is new.
 	Trust_FOUNDER Trust = 4
+	// It has state, and a peer knows that to be old.
+	Trust_OUTDATED Trust = 5
 )
 
 // Enum value maps for Trust.
@@ -46,6 +48,7 @@ var (
 		2: "VOUCHED",
 		3: "PROVEN",
 		4: "FOUNDER",
+		5: "OUTDATED",
 	}
 	Trust_value = map[string]int32{
 		"NO_TRUST": 0,
@@ -53,6 +56,7 @@ var (
 		"VOUCHED":  2,
 		"PROVEN":   3,
 		"FOUNDER":  4,
+		"OUTDATED": 5,
 	}
 )
 
@@ -1178,7 +1182,11 @@ type ReplicaStatus struct {
 	Unconfirmed bool `protobuf:"varint,61,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	Disputed    bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// The term of the last entry applied.
-	AppliedTerm   uint64 `protobuf:"varint,90,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedTerm uint64 `protobuf:"varint,90,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// Since the node started, this or another of its replicas has found its log shorter than a peer has seen it.
+	WentBack bool `protobuf:"varint,91,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// Its mark's file system was replaced between two starts in one boot, as a container's own /dev/shm is.
+	MarkVanished  bool `protobuf:"varint,92,opt,name=mark_vanished,json=markVanished,proto3" json:"mark_vanished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1360,6 +1368,20 @@ func (x *ReplicaStatus) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetMarkVanished() bool {
+	if x != nil {
+		return x.MarkVanished
+	}
+	return false
+}
+
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
 type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1418,7 +1440,9 @@ type Heartbeat struct {
 	// The receiver's view that the sender is copying.
 	Copying uint64 `protobuf:"varint,52,opt,name=copying,proto3" json:"copying,omitempty"`
 	// The sender's disk is used up, or has lately had no room for a copy of the state.
-	Exhausted     bool `protobuf:"varint,53,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	Exhausted bool `protobuf:"varint,53,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// The sender's high-water mark of the receiver.
+	HighWater     *HighWater `protobuf:"bytes,90,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1713,13 @@ func (x *Heartbeat) GetExhausted() bool {
 		return x.Exhausted
 	}
 	return false
+}
+
+func (x *Heartbeat) GetHighWater() *HighWater {
+	if x != nil {
+		return x.HighWater
+	}
+	return nil
 }
 
 // History is what a disk from before stamps can show of whose it is.
@@ -2475,7 +2506,8 @@ type Identity struct {
 	// With the lineage, it names the run. It is greater than that of every run of the site that was known at the start.
 	Born uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
 	// The latest run of each site that the replica has heard of.
-	Runs          []*Run `protobuf:"bytes,91,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs          []*Run       `protobuf:"bytes,91,rep,name=runs,proto3" json:"runs,omitempty"`
+	HighWaters    []*HighWater `protobuf:"bytes,92,rep,name=high_waters,json=highWaters,proto3" json:"high_waters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2594,6 +2626,76 @@ func (x *Identity) GetRuns() []*Run {
 	return nil
 }
 
+func (x *Identity) GetHighWaters() []*HighWater {
+	if x != nil {
+		return x.HighWaters
+	}
+	return nil
+}
+
+// HighWater is the highest index that a site has been heard to apply.
+type HighWater struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Run.
+	Site    uint64 `protobuf:"fixed64,1,opt,name=site,proto3" json:"site,omitempty"`
+	Applied uint64 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The run that applied it.
+	Lineage       uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HighWater) Reset() {
+	*x = HighWater{}
+	mi := &file_wire_group_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HighWater) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HighWater) ProtoMessage() {}
+
+func (x *HighWater) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
+func (*HighWater) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HighWater) GetSite() uint64 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *HighWater) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *HighWater) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 // Proposal is the data of a normal log entry.
 type Proposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2619,7 +2721,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2733,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2746,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{21}
+	return file_wire_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -2730,7 +2832,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2844,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2857,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{22}
+	return file_wire_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -2848,7 +2950,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2962,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2975,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{23}
+	return file_wire_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Entry) GetType() int32 {
@@ -2924,7 +3026,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3038,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3051,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{24}
+	return file_wire_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -3009,7 +3111,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3123,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3297,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xa6\a\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xe8\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3219,7 +3321,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tforgetful\x18+ \x01(\bR\tforgetful\x12 \n" +
 	"\vunconfirmed\x18= \x01(\bR\vunconfirmed\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12!\n" +
-	"\fapplied_term\x18Z \x01(\x04R\vappliedTerm\x1a\xdc\x01\n" +
+	"\fapplied_term\x18Z \x01(\x04R\vappliedTerm\x12\x1b\n" +
+	"\twent_back\x18[ \x01(\bR\bwentBack\x12#\n" +
+	"\rmark_vanished\x18\\ \x01(\bR\fmarkVanished\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -3229,7 +3333,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xe4\a\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\x9c\b\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3268,7 +3372,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
 	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
-	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
+	"\texhausted\x185 \x01(\bR\texhausted\x126\n" +
+	"\n" +
+	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
@@ -3342,7 +3448,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
 	"membership\x12\x16\n" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\x06R\x06origin\"\xb3\x02\n" +
+	"\x06origin\x18\x05 \x01(\x06R\x06origin\"\xed\x02\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3358,7 +3464,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06hollow\x18\n" +
 	" \x01(\bR\x06hollow\x12\x12\n" +
 	"\x04born\x18Z \x01(\x04R\x04born\x12%\n" +
-	"\x04runs\x18[ \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xff\x01\n" +
+	"\x04runs\x18[ \x03(\v2\x11.kestrel.wire.RunR\x04runs\x128\n" +
+	"\vhigh_waters\x18\\ \x03(\v2\x17.kestrel.wire.HighWaterR\n" +
+	"highWaters\"S\n" +
+	"\tHighWater\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x18\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineage\"\xff\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3393,14 +3505,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.kestrel.wire.EntryR\aentries\x12\x12\n" +
 	"\x04seal\x18\x04 \x01(\x06R\x04seal\x12\x16\n" +
-	"\x06synced\x18\x05 \x01(\x06R\x06synced*I\n" +
+	"\x06synced\x18\x05 \x01(\x06R\x06synced*W\n" +
 	"\x05Trust\x12\f\n" +
 	"\bNO_TRUST\x10\x00\x12\f\n" +
 	"\bUNPROVEN\x10\x01\x12\v\n" +
 	"\aVOUCHED\x10\x02\x12\n" +
 	"\n" +
 	"\x06PROVEN\x10\x03\x12\v\n" +
-	"\aFOUNDER\x10\x04B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\aFOUNDER\x10\x04\x12\f\n" +
+	"\bOUTDATED\x10\x05B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_group_proto_rawDescOnce sync.Once
@@ -3415,7 +3528,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Reply_Outcome)(0),         // 1: kestrel.wire.Reply.Outcome
@@ -3441,58 +3554,61 @@ var file_wire_group_proto_goTypes = []any{
 	(*Membership)(nil),         // 21: kestrel.wire.Membership
 	(*Checkpoint)(nil),         // 22: kestrel.wire.Checkpoint
 	(*Identity)(nil),           // 23: kestrel.wire.Identity
-	(*Proposal)(nil),           // 24: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 25: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 26: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 27: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 28: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 29: kestrel.wire.Digest
-	(*Silence)(nil),            // 30: kestrel.wire.Silence
+	(*HighWater)(nil),          // 24: kestrel.wire.HighWater
+	(*Proposal)(nil),           // 25: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 26: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 27: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 28: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 29: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 30: kestrel.wire.Digest
+	(*Silence)(nil),            // 31: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	25, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	26, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
 	12, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
 	8,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
 	16, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
 	17, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
 	18, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
 	19, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	29, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	30, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	30, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	31, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
 	7,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
 	6,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	5,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
 	4,  // 12: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	25, // 13: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	26, // 13: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
 	10, // 14: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
 	18, // 15: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
 	1,  // 16: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
 	11, // 17: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
 	10, // 18: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	28, // 19: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	29, // 19: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
 	15, // 20: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 21: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
 	15, // 22: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 23: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
 	13, // 24: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	14, // 25: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	2,  // 26: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 27: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	22, // 28: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	20, // 29: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	10, // 30: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	4,  // 31: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	21, // 32: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	4,  // 33: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	10, // 34: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	26, // 35: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	23, // 36: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	26, // 37: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 25: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	14, // 26: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	2,  // 27: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 28: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	22, // 29: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	20, // 30: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	10, // 31: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	4,  // 32: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	21, // 33: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	4,  // 34: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	24, // 35: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	10, // 36: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	27, // 37: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	23, // 38: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	27, // 39: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -3507,7 +3623,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,8 +37,9 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 		}
 		looks.Wait()
 		forgetful := slices.ContainsFunc(replicas, (*wire.ReplicaStatus).GetForgetful)
+		wentBack := slices.ContainsFunc(replicas, (*wire.ReplicaStatus).GetWentBack)
 		replicas = slices.DeleteFunc(replicas, func(status *wire.ReplicaStatus) bool { return status.GetTrust() != wire.Trust_UNPROVEN })
-		if len(replicas) == 0 && forgetful {
+		if wentBack || len(replicas) == 0 && forgetful {
 			return nil, failf(route.ErrRefused, "the disk of site %s was replaced or rolled back, and lacks writes: bring another voter back", site)
 		}
 		var calls errgroup.Group

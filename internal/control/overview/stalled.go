@@ -12,7 +12,7 @@ import (
 // explainStalls names what would restart the groups whose voters cannot prove their disks current, and keeps one
 // that is doing without a voter from passing for healthy.
 func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
-	var unproven, forgetful, hopeless, disputed stall
+	var unproven, forgetful, hopeless, disputed, unmarked stall
 	for i, g := range groups {
 		described := status.Groups[i]
 		if len(described.Voters) < len(g.Desired) {
@@ -25,8 +25,15 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 			return with(func(replica *wire.ReplicaStatus) bool { return slices.Contains(trusts, replica.GetTrust()) })
 		}
 		away := with(func(replica *wire.ReplicaStatus) bool { return replica == nil })
-		doubted, current := trusted(wire.Trust_UNPROVEN), trusted(wire.Trust_VOUCHED, wire.Trust_PROVEN)
+		current := trusted(wire.Trust_VOUCHED, wire.Trust_PROVEN)
+		old := with(func(replica *wire.ReplicaStatus) bool {
+			return replica.GetWentBack() && replica.Trust != wire.Trust_PROVEN
+		})
+		doubted := slices.DeleteFunc(trusted(wire.Trust_UNPROVEN), func(site string) bool { return slices.Contains(old, site) })
 		behind := with((*wire.ReplicaStatus).GetForgetful)
+		if len(described.Voters) > 1 {
+			unmarked.add(described.Name, with((*wire.ReplicaStatus).GetMarkVanished), nil)
+		}
 		// A group restarts by itself with all its voters, or with a majority if half of all are current.
 		switch voters := len(described.Voters); {
 		case described.Leader == "" && len(with((*wire.ReplicaStatus).GetDisputed)) > 0:
@@ -36,9 +43,13 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 		case described.Leader != "" || len(away) == 0 || voters-len(away) < majority(described) || 2*len(current) >= voters:
 		case 2*(len(current)+len(doubted)) >= voters:
 			unproven.add(described.Name, doubted, away)
-		case len(behind) > 0:
-			forgetful.add(described.Name, behind, away)
+		case len(behind)+len(old) > 0:
+			forgetful.add(described.Name, slices.Concat(behind, old), away)
 		}
+	}
+	if len(unmarked.sites) > 0 {
+		degrade(status, fmt.Sprintf("The marks of %s vanished in a restart without a reboot, so restarts can stop groups. "+
+			"Put mark_dir in a folder of the host's that outlives the container. This clears at the first restart that finds them.", list(unmarked.sites)))
 	}
 	if len(disputed.groups) > 0 {
 		degrade(status, fmt.Sprintf("%s stopped because nothing shows that the disks of %s, from release 0.3.0, are this cluster's (%s). "+

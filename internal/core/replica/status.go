@@ -16,7 +16,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	}
 	status.Trust, status.ExpiryNear = r.trust(), status.Leading && r.steering.expiryNear
 	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && !r.remembers()
-	status.AppliedTerm = r.appliedTerm
+	status.AppliedTerm, status.WentBack = r.appliedTerm, r.wentBack
 	status.LastTerm, status.LastIndex = r.log.last()
 	sites := slices.Clone(m.voterSites)
 	for _, learner := range m.Learners {

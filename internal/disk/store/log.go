@@ -110,7 +110,7 @@ func (s *Store) writeLog(writes []replica.LogWrite) {
 		}
 		segment, err := s.log.Append(records)
 		s.check(err)
-		s.mark.set(writes[len(records)-1].Identity)
+		s.check(s.mark.set(writes[len(records)-1].Identity))
 		s.end.at, s.end.unattested = time.Now(), writes[len(records)-1].Identity.Writes
 		for _, write := range writes[:len(records)] {
 			s.spans.note(segment, write.Clear, write.Entries)

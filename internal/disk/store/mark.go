@@ -24,6 +24,8 @@ type mark struct {
 	memory []byte
 	words  *markWords
 	boot   uint64
+	// device is set instead of memory if the mark is on a second device, where it outlives the machine's boot too.
+	device *os.File
 }
 
 type markWords struct {
@@ -34,8 +36,7 @@ type markWords struct {
 	boot atomic.Uint64
 }
 
-// openMark does without a mark if its file system is full, or its directory is another user's. That is safe,
-// since no older one can be found.
+// openMark does without a mark if it cannot keep one. The replica then begins a later run, which voids any mark that is left.
 func openMark(path string, log *slog.Logger) (*mark, error) {
 	boot, err := bootID()
 	if err != nil {
@@ -48,11 +49,16 @@ func openMark(path string, log *slog.Logger) (*mark, error) {
 	case errors.Is(err, unix.ENOSPC):
 		log.Warn("no room for the replica's mark; after each restart it will catch up before it votes", "error", err)
 		err = os.RemoveAll(path)
-	case errors.Is(err, datadir.ErrNotPrivate):
-		log.Warn("no safe place for the replica's mark; after each restart it will catch up before it votes", "error", err)
+	case unusable(err):
+		log.Warn("no safe place for the replica's mark; after each restart it will catch up before it votes. Set mark_dir", "error", err)
 		err = nil
 	}
 	return m, err
+}
+
+// unusable reports whether an error says that the node may not keep marks in a directory.
+func unusable(err error) bool {
+	return errors.Is(err, datadir.ErrNotPrivate) || errors.Is(err, unix.EROFS) || errors.Is(err, os.ErrPermission)
 }
 
 func mapMark(path string) ([]byte, error) {
@@ -91,7 +97,7 @@ func (m *mark) disproves(identity *wire.Identity) bool {
 }
 
 // set may be cut short by a crash at any point, and then proves nothing false.
-func (m *mark) set(identity *wire.Identity) {
+func (m *mark) set(identity *wire.Identity) error {
 	seal := identity.Lineage ^ m.boot
 	if m.words.seal.Load() != seal {
 		m.words.seal.Store(0)
@@ -99,21 +105,28 @@ func (m *mark) set(identity *wire.Identity) {
 	m.words.writes.Store(identity.Writes)
 	m.words.boot.Store(m.boot)
 	m.words.seal.Store(seal)
+	if m.device != nil {
+		return m.save()
+	}
+	return nil
 }
 
-// RemoveMark deletes a mark, unless its directory is another user's and so holds none.
+// RemoveMark deletes a mark, unless none can be kept in its directory.
 func RemoveMark(path string) error {
-	switch err := datadir.MakePrivate(filepath.Dir(path)); {
-	case err == nil:
-		return os.RemoveAll(path)
-	case errors.Is(err, datadir.ErrNotPrivate), IsFull(err):
-		return nil
-	default:
-		return err
+	err := datadir.MakePrivate(filepath.Dir(path))
+	if err == nil {
+		err = os.RemoveAll(path)
 	}
+	if unusable(err) || IsFull(err) {
+		return nil
+	}
+	return err
 }
 
 func (m *mark) close() error {
+	if m.device != nil {
+		return m.device.Close()
+	}
 	if m.memory == nil {
 		return nil
 	}

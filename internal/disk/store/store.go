@@ -27,7 +27,9 @@ var ErrCorrupt = errors.New("the replica's files are corrupt")
 // Config says where a store lives and whom it reports to.
 type Config struct {
 	Dir, MarkFile string
-	Shared        *Shared
+	// DurableMark says that the mark's file is on a second device, and is to be synced.
+	DurableMark bool
+	Shared      *Shared
 	// ReplayBytes is how much log to hand over at once when the store opens. Zero means all.
 	ReplayBytes int
 	// PostscriptAfter is how long the log rests before its end is marked as synced, as it is at a close. Zero means never.
@@ -88,17 +90,10 @@ func Open(config Config) (_ *Store, err error) {
 		err = s.openLog()
 	}
 	if err == nil {
-		s.mark, err = openMark(config.MarkFile, config.Logger)
+		err = s.checkMark()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
-	}
-	if identity := s.saved.Identity; identity != nil {
-		if s.saved.Proven = s.mark.proves(identity); s.saved.Proven {
-			// The disk may be a write ahead of the mark, and the replica is about to vouch for that write.
-			s.mark.set(identity)
-		}
-		s.saved.Disproved = s.mark.disproves(identity)
 	}
 	s.dropLeftovers(s.saved.Identity.GetGeneration())
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -208,7 +208,7 @@ func TestOnlyTheCurrentDiskIsProven(t *testing.T) {
 		"mark of an earlier boot": {false, func(d *disk, _ string, _ []byte) {
 			d.reopen()
 			d.mark.boot++
-			d.mark.set(d.identity)
+			require.NoError(t, d.mark.set(d.identity))
 		}},
 		"longer history from before an old image ran": {false, func(d *disk, image string, _ []byte) {
 			d.append(1, 4, 4)

@@ -122,6 +122,25 @@ func TestAMarkIsVoidOnceALaterRunHasBeenSwappedIn(t *testing.T) {
 	}, trustsEarlierRun)
 }
 
+// D1 and E1 have seen C1 apply a write since the image. Without that nothing could tell this from a pause.
+func TestAMachineRestoredWithItsMemoryIsExposedByPeersThatHaveSeenItGoOn(t *testing.T) {
+	script(t, func(s scene) {
+		owner, h := s.owner("A2", 0)
+		restored := s.byName["C1"]
+		restored.left = &machine{restored.copyDisk(), restored.marks}
+		s.write(owner, h)
+		s.runFor(4 * time.Second)
+		for _, site := range s.at("D1", "E1") {
+			site.crash()
+		}
+		s.write(owner, h)
+		restored.returnToMachine()
+		s.staysLeaderless(s.at("C1", "D1", "E1"))
+		s.healAll()
+		require.EqualValues(t, 2, s.model.records[key].version)
+	})
+}
+
 // A1 and E1 are switched off and replaced, A1 with a log that is longer than the change's. B1 and C1 are drained, and
 // get new disks and then the maps. D1 goes back to before all this.
 func TestFormerVotersWithNewDisksReviveNothing(t *testing.T) {
@@ -143,7 +162,7 @@ func TestFormerVotersWithNewDisksReviveNothing(t *testing.T) {
 		s.awaitLeader(5 * time.Second)
 		s.owner("C2", 0)
 		for _, desired := range [][]string{{"B1", "D1", "C1", "A2", "E2"}, {"B2", "D1", "C2", "A2", "E2"}} {
-			s.operator.desire(0, desired)
+			s.operator.requestAt("D1", 0, &wire.Request{Desired: &wire.DesiredVoters{Epoch: uint64(s.now), Sites: desired}}, func(*wire.Reply) {})
 			s.await(30*time.Second, "the change", func() bool {
 				return !slices.ContainsFunc(s.cell.voters(), func(site *site) bool { return !slices.Contains(desired, site.name) })
 			})

@@ -92,6 +92,37 @@ func TestNobodyCanVouchForADiskBehindItsMark(t *testing.T) {
 	})
 }
 
+// D1 and E1 have seen C1 apply the first write, and only its own disk and two absent ones have the second.
+func TestNobodyCanVouchForADiskThatPeersKnowToBeOld(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		script(t, func(s scene) {
+			owner, h := s.owner("A2", 0)
+			restored, survivors := s.byName["C1"], s.at("C1", "D1", "E1")
+			restored.takeBackup()
+			s.write(owner, h)
+			s.runFor(4 * time.Second)
+			for _, site := range s.at("D1", "E1") {
+				site.reboot()
+			}
+			s.write(owner, h)
+			for _, site := range s.at("A1", "B1", "C1") {
+				site.reboot()
+			}
+			if old {
+				restored.damageDisk(rolledBack)
+			}
+			s.powerCut(survivors...)
+			for _, site := range survivors {
+				s.vouch(site.name)
+			}
+			require.Equal(t, !old, s.runUntil(10*time.Second, s.leads(survivors)))
+			require.Equal(t, old, restored.members[0].core.Status().WentBack)
+			s.healAll()
+			require.EqualValues(t, 2, s.model.records[key].version)
+		})
+	}
+}
+
 func TestRecoveryElectionWaitsForSlowDisks(t *testing.T) {
 	for seed := range uint64(6) {
 		scriptIn(t, threeRegions(), seed, func(s scene) {

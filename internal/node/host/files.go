@@ -43,10 +43,6 @@ func (h *Host) replicaDir(id group.ID) string {
 	return filepath.Join(h.DataDir, replicasDir, strconv.FormatUint(uint64(id), 10))
 }
 
-func (h *Host) markFile(id group.ID) string {
-	return filepath.Join(h.MarkDir, strconv.FormatUint(uint64(id), 10))
-}
-
 // rename takes a replica's files out of use in one step. It replaces nothing, and may be repeated if its sync fails.
 func (h *Host) rename(id group.ID, path string) error {
 	if err := store.RemoveMark(h.markFile(id)); err != nil {

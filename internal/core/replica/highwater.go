@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// Each replica saves the highest index that it has heard each peer apply, and tells the peer. A replica applies only what it
+// has synced, and never drops a committed entry. So a log that ends before its high-water mark is on a disk that has gone back.
+//
+// Say that D heard C apply entry 90, and C comes back with a log that ends at 70. Nobody may then vouch for C. With a log that ends
+// at 90 it may still lack entry 91, which it saved while D was away. So the marks expose disks, and prove none.
+
+// highWater is nil for a site that has not been heard to apply anything.
+func (r *Replica) highWater(site uint64) *wire.HighWater {
+	for _, mark := range r.identity.HighWaters {
+		if mark.Site == site {
+			return mark
+		}
+	}
+	return nil
+}
+
+// raiseHighWater takes what a peer says of itself. A run that has a vote has caught up, so it starts afresh.
+func (r *Replica) raiseHighWater(p *peer) {
+	site := siteHash(p.site)
+	lineage, old := r.latestRun(site).GetLineage(), r.highWater(site)
+	afresh := p.heartbeat.Trust == wire.Trust_PROVEN && lineage != old.GetLineage()
+	// The indexes of a disk that is unconfirmed may be another cluster's.
+	if p.heartbeat.Unconfirmed || !afresh && p.heartbeat.Applied <= old.GetApplied() {
+		return
+	}
+	// Writes that are under way share the list.
+	stale := func(mark *wire.HighWater) bool { return mark == old || r.hasLeft(mark.Site) }
+	r.identity.HighWaters = slices.DeleteFunc(slices.Clone(r.identity.HighWaters), stale)
+	r.identity.HighWaters = append(r.identity.HighWaters, &wire.HighWater{Site: site, Lineage: lineage, Applied: p.heartbeat.Applied})
+	r.highWatersUnsaved = true
+}
+
+// checkHighWater takes what a peer says of this replica. If this very run has applied what it lacks, its proof has gone back
+// with its disk, as in a machine that is restored with its memory. It is then superseded by what it once was.
+func (r *Replica) checkHighWater(p *peer) {
+	if !r.behindHighWater(p) {
+		return
+	}
+	mark := p.heartbeat.HighWater
+	if !r.wentBack {
+		r.Logger.Warn("the disk is older than a peer has seen it, and has lost writes", "peer", p.site, "applied", mark.Applied, "log_ends", r.LastIndex())
+	}
+	r.wentBack = true
+	if mark.Lineage == r.identity.Lineage {
+		r.learnRuns(&wire.Run{Site: siteHash(r.Site), Born: r.identity.Born + 1})
+	}
+}
+
+// behindHighWater reports whether the disk passes for one that remembers, and lacks entries that the peer has heard the site apply.
+func (r *Replica) behindHighWater(p *peer) bool {
+	return !p.heartbeat.Unconfirmed && p.heartbeat.HighWater.GetApplied() > r.LastIndex() && r.remembers()
+}
+
+// saveHighWaters spends a write on them once no other has come along, unless the disk is slow or short of room.
+func (r *Replica) saveHighWaters() {
+	resting := len(r.appends) == 0 && r.now-r.lastWrite.at > highWaterRest
+	if r.highWatersUnsaved && resting && r.lastWrite.took < slowWrite && r.footprint.Shortage == nil {
+		r.append(LogWrite{}, nil)
+	}
+}
