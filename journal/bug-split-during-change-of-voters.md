@@ -11,4 +11,5 @@
   The right to serve therefore cannot pass from one side to the other in one step, and at some split neither has it. Adding the newcomer first only makes that split three against three of six.
 - **Failed attempt:** ending the joint membership sooner was not enough for the case, which split the sites between the call and the change.
 - **Cost:** renewals have less time between the two entries.
+- **Since 0.6.0** it is [an assumption](impossible-recoveries.md), and the case checks that no split has two owners, and that the heal ends the stall.
 - **Test:** `TestAJointMembershipLastsOnlyAFewRoundTrips` in the simulator.
