@@ -6,3 +6,5 @@
 - **Fix:** the retirement records each other cell without a majority that may have a home (`RetiredCell.doubts`). The home is held until that cell answers or is retired, and the plan says so. A map that shows the arrival leaves no doubt.
 - **Cost:** such a home waits for the other cell even if the move did finish.
 - **Test:** `TestAMoveBetweenSilentCellsMayHaveEndedEitherWay` in `internal/control/backup`, and the case.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

@@ -20,3 +20,5 @@
 
 **Tests:** the case, `TestCellsThatWaitForEachOtherDropNoHome`, `TestWhenASalvageServesItsCopy`, `TestASalvageEndsAlthoughTheWordOnAHomeLeadsNowhere` and `TestAHomeWhoseClosingWasCalledOffIsClosedAgain`.
 Of the table's faults only the first has been run on the real programs, and the fifth has no test.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

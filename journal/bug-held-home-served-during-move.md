@@ -6,3 +6,5 @@
 - **Fix:** a home that a live cell has just let go is held too, until its new cell shows it.
 - **Cost:** none.
 - **Test:** `TestAHeldHomeIsNotServedWhileItsOwnCellMovesIt` in `internal/control/backup`.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

@@ -13,3 +13,5 @@ Found by an independent model-run test, `cases/restore/home-frozen-for-retired-c
 **Test.** `TestAHomeThatWasMovingToARetiredCellIsServedAgain`.
 
 **The case's set-up.** It ruined the target 0.6 s into the move, and stopped working once a move [looked at its target again](bug-move-into-dead-cell.md) before the freeze. It now holds back the home's values until the home is frozen, and then ruins the target. The verdict is the same.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

@@ -7,3 +7,5 @@
 - **Fix:** in place of an unproven arrival, the retirement records the copy that it came from. To record nothing would hide a home whose earlier move out of the retired cell no map has.
 - **Cost:** none. If the move does finish, the old cell redirects.
 - **Test:** `TestARecoveryForwardsNoUnprovenArrival` in `internal/control/backup`, and the case.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

@@ -13,3 +13,5 @@
   Each region commits once more after the upgrade. Cells that were lost together before that must all be recovered before any of their homes is served.
 - **Left:** a move that was under way during the upgrade, whose target's region quorum is lost within seconds of its end, and a note that only a region took and that was lost with it before gossip spread it. The plan still warns.
 - **Test:** `TestARecoveryServesNoHomeThatASilentCellMayServe`, `TestAnEarlierReleaseMayHaveMovedAnyHomeToASilentCell`, and for what is left `TestAMoveThatEveryMapHasLostIsStillServedTwice`.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

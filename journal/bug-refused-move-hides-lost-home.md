@@ -7,3 +7,5 @@
   Withdrawing the note would not do, since its writer can crash. Nor would listing the home as lost: a cell that returns with a frozen copy would no longer serve it.
 - **Cost:** none. The first run still exits 0, and only its plan names the home.
 - **Test:** `TestAMoveBetweenSilentCellsMayHaveEndedEitherWay` in `internal/control/backup`, and the case.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

@@ -24,3 +24,5 @@ Refusing every recovery while another is unfinished would block the recovery of 
 
 **A fourth form.** The finder also reached the first form by interrupting `move-home`. That case had to catch the home frozen, and then beat the region's next look at its cells, and gave no verdict on busy cores.
 `second-recovery-after-interrupted-move` now keeps the regions' quorums away until the cells are lost, so it has no race. It fails on the program from before this fix, and passes since.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

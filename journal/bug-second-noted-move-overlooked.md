@@ -6,3 +6,5 @@
 - **Fix:** every silent cell that is noted under the home's latest epoch is in doubt.
 - **Cost:** such a home waits for both cells.
 - **Test:** `TestEveryCellThatAMoveWasNotedForIsInDoubt` in `internal/control/backup`.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

@@ -10,3 +10,5 @@
   The first version still let B's recovery supersede an unfinished one of A, so a retirement now records which of its copies were surely served.
 - **Cost:** a move that did finish, but that no map recorded before both cells fell silent, holds its home until the old cell is back or recovered.
 - **Test:** `TestASurvivorMayShowAnArrivalThatNeverCommitted` and `TestAnUnprovenArrivalDoesNotSupersedeTheSalvageOfAThaw` in `internal/control/backup`, and the cases.
+
+**Since 0.6.0** [one rule](retiring-cells.md) replaces this fix and its tables of tests.

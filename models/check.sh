@@ -64,5 +64,6 @@ check voters 2 N=5 FIRST=7 SECOND=31 THIRD=28
 
 check move 0 N=3 EPOCHS=4
 for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
+for broken in 0 1 2 3; do check retire $broken N=4 EPOCHS=4; done
 
 for search in $searches; do wait "$search"; done

@@ -28,7 +28,9 @@ type ReadBackupRequest struct {
 	// Read a cell that has no majority from its best surviving replica.
 	Salvage bool `protobuf:"varint,1,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	// Salvage only the homes that the recovery of this cell would take.
-	Cell          string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The cells that are given up with it.
+	OtherCells    []string `protobuf:"bytes,3,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *ReadBackupRequest) GetCell() string {
 		return x.Cell
 	}
 	return ""
+}
+
+func (x *ReadBackupRequest) GetOtherCells() []string {
+	if x != nil {
+		return x.OtherCells
+	}
+	return nil
 }
 
 // BackupFrame is one message of a backup's stream, and of its file.
@@ -704,10 +713,12 @@ type Intake struct {
 	// The homes of a salvage that wait until another cell without a majority is back or recovered, and those cells.
 	Held    []string `protobuf:"bytes,13,rep,name=held,proto3" json:"held,omitempty"`
 	HeldFor []string `protobuf:"bytes,14,rep,name=held_for,json=heldFor,proto3" json:"held_for,omitempty"`
-	// The homes of a salvage that a later one has too, whose recovery serves them.
+	// The homes of a salvage that another recovery has too, and is to serve or close.
 	Superseded []string `protobuf:"bytes,15,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	// The file may not list all the old cluster's homes, so the new one goes on refusing those that it does not know.
-	AwaitsMore    bool `protobuf:"varint,16,opt,name=awaits_more,json=awaitsMore,proto3" json:"awaits_more,omitempty"`
+	AwaitsMore bool `protobuf:"varint,16,opt,name=awaits_more,json=awaitsMore,proto3" json:"awaits_more,omitempty"`
+	// The silent sites that may still have a replica of a retired cell. Empty their data folders before they start again.
+	SitesToWipe   []string `protobuf:"bytes,17,rep,name=sites_to_wipe,json=sitesToWipe,proto3" json:"sites_to_wipe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +865,13 @@ func (x *Intake) GetAwaitsMore() bool {
 	return false
 }
 
+func (x *Intake) GetSitesToWipe() []string {
+	if x != nil {
+		return x.SitesToWipe
+	}
+	return nil
+}
+
 type RestorePageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        uint64                 `protobuf:"fixed64,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -951,8 +969,10 @@ func (*RestorePageResponse) Descriptor() ([]byte, []int) {
 }
 
 type PlanRecoveryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The cells that are given up with it. Every cell that is not named must answer.
+	OtherCells    []string `protobuf:"bytes,2,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,15 +1014,22 @@ func (x *PlanRecoveryRequest) GetCell() string {
 	return ""
 }
 
+func (x *PlanRecoveryRequest) GetOtherCells() []string {
+	if x != nil {
+		return x.OtherCells
+	}
+	return nil
+}
+
 type RecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cell is retired already, and nothing else is set.
+	// The cells are retired already, and nothing else is set.
 	Retired bool `protobuf:"varint,1,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Confirms this plan and no other.
 	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// The sites that have to be gone for good.
 	SilentSites []string `protobuf:"bytes,3,rep,name=silent_sites,json=silentSites,proto3" json:"silent_sites,omitempty"`
-	// The site with the best replica, if there is one, and the last entry of its log.
+	// The site with the best replica of the oldest cell, if there is one, and the last entry of its log.
 	Survivor  string        `protobuf:"bytes,4,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	LastIndex uint64        `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Homes     []*BackupHome `protobuf:"bytes,6,rep,name=homes,proto3" json:"homes,omitempty"`
@@ -1099,7 +1126,9 @@ type RetireCellRequest struct {
 	Summary *BackupSummary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The cell or region that takes the homes. By default the cell's own region, or else the nearest.
 	// A later call may name another, for the homes that are not served yet.
-	To            string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	// As in the plan.
+	OtherCells    []string `protobuf:"bytes,5,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1189,13 @@ func (x *RetireCellRequest) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *RetireCellRequest) GetOtherCells() []string {
+	if x != nil {
+		return x.OtherCells
+	}
+	return nil
 }
 
 type OpenHomeRequest struct {
@@ -1334,10 +1370,12 @@ var File_kestrel_v1_backup_proto protoreflect.FileDescriptor
 const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17kestrel/v1/backup.proto\x12\n" +
-	"kestrel.v1\"A\n" +
+	"kestrel.v1\"b\n" +
 	"\x11ReadBackupRequest\x12\x18\n" +
 	"\asalvage\x18\x01 \x01(\bR\asalvage\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\tR\x04cell\"\xc9\x01\n" +
+	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1f\n" +
+	"\vother_cells\x18\x03 \x03(\tR\n" +
+	"otherCells\"\xc9\x01\n" +
 	"\vBackupFrame\x12,\n" +
 	"\x04page\x18\x01 \x01(\v2\x16.kestrel.v1.BackupPageH\x00R\x04page\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryH\x00R\x06commit\x12\x18\n" +
@@ -1391,7 +1429,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x12\n" +
 	"\x04more\x18\n" +
 	" \x01(\bR\x04more\x121\n" +
-	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xff\x04\n" +
+	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xa3\x05\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1414,7 +1452,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"superseded\x18\x0f \x03(\tR\n" +
 	"superseded\x12\x1f\n" +
 	"\vawaits_more\x18\x10 \x01(\bR\n" +
-	"awaitsMore\x1a|\n" +
+	"awaitsMore\x12\"\n" +
+	"\rsites_to_wipe\x18\x11 \x03(\tR\vsitesToWipe\x1a|\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -1425,9 +1464,11 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12+\n" +
 	"\x04home\x18\x02 \x01(\v2\x17.kestrel.v1.Intake.HomeR\x04home\x12*\n" +
 	"\x04page\x18\x03 \x01(\v2\x16.kestrel.v1.BackupPageR\x04page\"\x15\n" +
-	"\x13RestorePageResponse\")\n" +
+	"\x13RestorePageResponse\"J\n" +
 	"\x13PlanRecoveryRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xe6\x01\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1f\n" +
+	"\vother_cells\x18\x02 \x03(\tR\n" +
+	"otherCells\"\xe6\x01\n" +
 	"\fRecoveryPlan\x12\x18\n" +
 	"\aretired\x18\x01 \x01(\bR\aretired\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1436,12 +1477,14 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12,\n" +
 	"\x05homes\x18\x06 \x03(\v2\x16.kestrel.v1.BackupHomeR\x05homes\x12\x1a\n" +
-	"\bwarnings\x18\a \x03(\tR\bwarnings\"\x84\x01\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\"\xa5\x01\n" +
 	"\x11RetireCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x03 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\tR\x02to\"A\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12\x1f\n" +
+	"\vother_cells\x18\x05 \x03(\tR\n" +
+	"otherCells\"A\n" +
 	"\x0fOpenHomeRequest\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\bR\bunlisted\"\x12\n" +

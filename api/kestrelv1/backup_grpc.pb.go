@@ -41,10 +41,10 @@ type BackupClient interface {
 	// BeginRestore raises the cluster's fences, and closes the homes until their last pages arrive.
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Intake, error)
 	RestorePage(ctx context.Context, in *RestorePageRequest, opts ...grpc.CallOption) (*RestorePageResponse, error)
-	// PlanRecovery changes nothing. It refuses while the cell could still find a majority. A node's first
+	// PlanRecovery changes nothing. It refuses while a named cell could still find a majority, or another has none. A node's first
 	// plan for a cell takes about 15 s, and with less time is refused: call again.
 	PlanRecovery(ctx context.Context, in *PlanRecoveryRequest, opts ...grpc.CallOption) (*RecoveryPlan, error)
-	// RetireCell ends a cell for ever, and readies another to be sent its homes by RestorePage.
+	// RetireCell ends cells for ever, and readies another to be sent their homes by RestorePage.
 	RetireCell(ctx context.Context, in *RetireCellRequest, opts ...grpc.CallOption) (*Intake, error)
 	// OpenHome gives up the records of a home that waits for a restore, and serves it empty.
 	OpenHome(ctx context.Context, in *OpenHomeRequest, opts ...grpc.CallOption) (*OpenHomeResponse, error)
@@ -139,10 +139,10 @@ type BackupServer interface {
 	// BeginRestore raises the cluster's fences, and closes the homes until their last pages arrive.
 	BeginRestore(context.Context, *BeginRestoreRequest) (*Intake, error)
 	RestorePage(context.Context, *RestorePageRequest) (*RestorePageResponse, error)
-	// PlanRecovery changes nothing. It refuses while the cell could still find a majority. A node's first
+	// PlanRecovery changes nothing. It refuses while a named cell could still find a majority, or another has none. A node's first
 	// plan for a cell takes about 15 s, and with less time is refused: call again.
 	PlanRecovery(context.Context, *PlanRecoveryRequest) (*RecoveryPlan, error)
-	// RetireCell ends a cell for ever, and readies another to be sent its homes by RestorePage.
+	// RetireCell ends cells for ever, and readies another to be sent their homes by RestorePage.
 	RetireCell(context.Context, *RetireCellRequest) (*Intake, error)
 	// OpenHome gives up the records of a home that waits for a restore, and serves it empty.
 	OpenHome(context.Context, *OpenHomeRequest) (*OpenHomeResponse, error)

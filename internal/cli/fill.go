@@ -96,9 +96,10 @@ func (c change) fill(ctx context.Context, file *backupfile.File, done string, be
 			detail += ". The file may not list every home, so unknown homes and lists across homes are refused until a restore from a whole backup, or 'admin open-home --unlisted'"
 		}
 		return &kestrelv1.Progress{Done: true, Detail: detail +
-			homesNote("Filled before this run, and left as they are now", earlier) + homesNote("Not in the backup, and opened empty", opened) +
-			homesNote("Left to a later recovery, whose salvage has them too", intake.Superseded) +
-			homesNote("Closed until 'restore --home' fills them or 'admin open-home' gives up their records", intake.Closed)}, nil
+			homesNote("Served already, and left as they are now", earlier) + homesNote("Not in the backup, and opened empty", opened) +
+			homesNote("Left to another recovery, which has them too", intake.Superseded) +
+			homesNote("Closed until 'restore --home' fills them or 'admin open-home' gives up their records", intake.Closed) +
+			homesNote("Still to do: empty these silent sites' data folders before they start again, or they may serve a retired cell", intake.SitesToWipe)}, nil
 	})
 }
 

@@ -23,14 +23,15 @@ type recoverOptions struct{ confirm, save, to string }
 func recoverCellCommand() *cobra.Command {
 	var options recoverOptions
 	command := changeCommand(&cobra.Command{
-		Use:   "recover-cell CELL [--confirm TOKEN --save FILE]",
-		Short: "Give up a cell whose majority is gone for good, and salvage its homes",
-		Long: `Give up a cell whose majority is gone for good, and salvage its homes into another cell.
+		Use:   "recover-cell CELL... [--confirm TOKEN --save FILE]",
+		Short: "Give up cells whose majorities are gone for good, and salvage their homes",
+		Long: `Give up cells whose majorities are gone for good, and salvage their homes into another cell.
+Every cell that is not named must answer.
 
 Acknowledged writes may be lost. Without --confirm, the command only shows what it would do,
-after it has watched the cell for 12 s.`,
-		Args: cobra.ExactArgs(1),
-	}, func(ctx context.Context, c change, args []string) error { return c.recoverCell(ctx, args[0], options) })
+after it has watched the cells for 12 s.`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, c change, args []string) error { return c.recoverCells(ctx, args, options) })
 	flags := command.Flags()
 	flags.StringVar(&options.confirm, "confirm", "", "go ahead with the plan that printed this `token`")
 	flags.StringVar(&options.save, "save", "", "the new `file` that keeps the salvage; a recovery that is cut short resumes from it")
@@ -39,26 +40,27 @@ after it has watched the cell for 12 s.`,
 	return command
 }
 
-func (c change) recoverCell(ctx context.Context, cell string, options recoverOptions) error {
+func (c change) recoverCells(ctx context.Context, cells []string, options recoverOptions) error {
+	cell, others := cells[0], cells[1:]
 	server := kestrelv1.NewBackupClient(c.Conn())
 	makePlan := func() (*kestrelv1.RecoveryPlan, error) {
 		ctx, cancel := context.WithTimeout(ctx, c.timeout+vigilTime)
 		defer cancel()
-		return server.PlanRecovery(ctx, &kestrelv1.PlanRecoveryRequest{Cell: cell})
+		return server.PlanRecovery(ctx, &kestrelv1.PlanRecoveryRequest{Cell: cell, OtherCells: others})
 	}
 	if options.confirm == "" {
 		plan, err := makePlan()
 		if err != nil {
 			return err
 		}
-		return c.printMessage(plan, "%s", describePlan(cell, plan))
+		return c.printMessage(plan, "%s", describePlan(cells, plan))
 	}
 	if _, err := os.Stat(options.save); errors.Is(err, fs.ErrNotExist) {
 		// This node may not be the one that has watched the cell.
 		if _, err := makePlan(); err != nil {
 			return err
 		}
-		if _, err := saveBackup(ctx, c.connection, options.save, &kestrelv1.ReadBackupRequest{Cell: cell}); err != nil {
+		if _, err := saveBackup(ctx, c.connection, options.save, &kestrelv1.ReadBackupRequest{Cell: cell, OtherCells: others}); err != nil {
 			return err
 		}
 	}
@@ -72,7 +74,7 @@ func (c change) recoverCell(ctx context.Context, cell string, options recoverOpt
 	}
 	return c.fill(ctx, file, "recovered "+countHomes(file.Summary.Homes), func(ctx context.Context) (*kestrelv1.Intake, error) {
 		intake, err := c.inParts(ctx, file.Summary, func(ctx context.Context, part *kestrelv1.BackupSummary, _ bool) (*kestrelv1.Intake, error) {
-			return server.RetireCell(ctx, &kestrelv1.RetireCellRequest{Cell: cell, Source: file.Source, Summary: part, To: options.to})
+			return server.RetireCell(ctx, &kestrelv1.RetireCellRequest{Cell: cell, OtherCells: others, Source: file.Source, Summary: part, To: options.to})
 		})
 		// Two commands that name different targets must not take the homes from each other for ever.
 		if err == nil && intake.Waiting == "" {
@@ -109,20 +111,25 @@ func openHomeCommand() *cobra.Command {
 	return command
 }
 
-func describePlan(cell string, plan *kestrelv1.RecoveryPlan) string {
+func describePlan(cells []string, plan *kestrelv1.RecoveryPlan) string {
+	names, is, has, it := strings.Join(cells, " "), "is", "has", "it"
+	if len(cells) > 1 {
+		is, has, it = "are", "have", "them"
+	}
 	if plan.Retired {
-		return cell + " is retired. If its recovery was cut short, repeat that command."
+		return fmt.Sprintf("%s %s retired. If the recovery was cut short, repeat that command.", names, is)
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s has no majority. Recovery retires it for ever, and saves %s:\n", cell, countHomes(plan.Homes))
+	fmt.Fprintf(&text, "%s %s no majority. Recovery retires %s for ever, and saves %s:\n", names, has, it, countHomes(plan.Homes))
 	for _, home := range plan.Homes {
 		fmt.Fprintf(&text, "  %s: %s\n", home.Name, overview.Count(int(home.Records), "record"))
 	}
 	text.WriteString(warningLines(plan.Warnings))
 	if len(plan.SilentSites) > 0 {
 		fmt.Fprintf(&text, `Silent sites: %s. If they can come back, bring them back instead: then nothing is lost.
-If they are only cut off, the cell may still be serving there. Make sure that they are stopped,
-and that they cannot start again while cut off from the fleet. Kestrel cannot check that.
+Otherwise, Kestrel cannot check these two steps:
+  1. Stop them before you confirm. If they are only cut off, a cell may still be serving there.
+  2. Empty their data folders before they start again. Started while cut off, they would serve the old homes.
 `, strings.Join(plan.SilentSites, " "))
 	}
 	fmt.Fprintf(&text, "Nothing has changed. To go ahead, add: --confirm %s --save FILE", plan.Token)

@@ -141,6 +141,9 @@ const (
 	// Stop serving an empty home, or take one that no cell serves, to INSTALL it from a backup. The
 	// page gives its source, revision and fence. The code is HELD if it is served with records.
 	MoveStep_RESTORE MoveStep_Step = 6
+	// Any cell, for a recovery whose floor is the epoch: never come to serve the home under a lower one.
+	// A cell that serves it goes on doing so, under that epoch at least.
+	MoveStep_BAR MoveStep_Step = 7
 )
 
 // Enum value maps for MoveStep_Step.
@@ -153,6 +156,7 @@ var (
 		4: "FINISH",
 		5: "THAW",
 		6: "RESTORE",
+		7: "BAR",
 	}
 	MoveStep_Step_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -162,6 +166,7 @@ var (
 		"FINISH":      4,
 		"THAW":        5,
 		"RESTORE":     6,
+		"BAR":         7,
 	}
 )
 
@@ -1965,7 +1970,9 @@ type MoveStep struct {
 	Target       uint64   `protobuf:"varint,4,opt,name=target,proto3" json:"target,omitempty"`
 	TargetVoters []string `protobuf:"bytes,5,rep,name=target_voters,json=targetVoters,proto3" json:"target_voters,omitempty"`
 	// For INSTALL.
-	Page          *ExportPage `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	Page *ExportPage `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	// For BAR: it is about these too.
+	OtherHomes    []string `protobuf:"bytes,8,rep,name=other_homes,json=otherHomes,proto3" json:"other_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2038,6 +2045,13 @@ func (x *MoveStep) GetTargetVoters() []string {
 func (x *MoveStep) GetPage() *ExportPage {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *MoveStep) GetOtherHomes() []string {
+	if x != nil {
+		return x.OtherHomes
 	}
 	return nil
 }
@@ -3534,7 +3548,9 @@ type HomeState struct {
 	Source    uint64 `protobuf:"fixed64,10,opt,name=source,proto3" json:"source,omitempty"`
 	Restoring bool   `protobuf:"varint,11,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// The size of the records' values.
-	Bytes         uint64 `protobuf:"varint,12,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,12,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The cell neither installs, thaws nor restores the home under a lower epoch.
+	Bar           uint64 `protobuf:"varint,30,opt,name=bar,proto3" json:"bar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3649,6 +3665,13 @@ func (x *HomeState) GetRestoring() bool {
 func (x *HomeState) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *HomeState) GetBar() uint64 {
+	if x != nil {
+		return x.Bar
 	}
 	return 0
 }
@@ -5797,14 +5820,16 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
 	"\vRaiseFences\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xb7\x02\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xe1\x02\n" +
 	"\bMoveStep\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.kestrel.wire.MoveStep.StepR\x04step\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\x04R\x06target\x12#\n" +
 	"\rtarget_voters\x18\x05 \x03(\tR\ftargetVoters\x12,\n" +
-	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\"_\n" +
+	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\x12\x1f\n" +
+	"\vother_homes\x18\b \x03(\tR\n" +
+	"otherHomes\"h\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -5815,7 +5840,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x06FINISH\x10\x04\x12\b\n" +
 	"\x04THAW\x10\x05\x12\v\n" +
-	"\aRESTORE\x10\x06J\x04\b\a\x10\b\"9\n" +
+	"\aRESTORE\x10\x06\x12\a\n" +
+	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xc3\x05\n" +
 	"\x06Result\x12&\n" +
@@ -5997,7 +6023,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05unfit\x18\x14 \x01(\bR\x05unfit\x12\x16\n" +
 	"\x06silent\x18\x15 \x01(\bR\x06silent\x12%\n" +
-	"\x0etotal_capacity\x18\x16 \x01(\rR\rtotalCapacity\"\xab\x03\n" +
+	"\x0etotal_capacity\x18\x16 \x01(\rR\rtotalCapacity\"\xbd\x03\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -6011,7 +6037,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06source\x18\n" +
 	" \x01(\x06R\x06source\x12\x1c\n" +
 	"\trestoring\x18\v \x01(\bR\trestoring\x12\x14\n" +
-	"\x05bytes\x18\f \x01(\x04R\x05bytes\"H\n" +
+	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x10\n" +
+	"\x03bar\x18\x1e \x01(\x04R\x03bar\"H\n" +
 	"\x05Phase\x12\v\n" +
 	"\aSERVING\x10\x00\x12\n" +
 	"\n" +

@@ -265,10 +265,7 @@ type Map struct {
 	// In the root's map: the clusters that this one replaces have used at least so many generations.
 	SpentGenerations uint32 `protobuf:"varint,33,opt,name=spent_generations,json=spentGenerations,proto3" json:"spent_generations,omitempty"`
 	// In the root's map: the commits that the last change of the fleet's sites may still make.
-	Turn []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
-	// The cells at both ends of each home's latest moves, noted before they began, with the epochs under which those may serve it.
-	// They are in the root's map or, if that did not answer, in that of the old cell's region.
-	Whereabouts   []*HomeEntry `protobuf:"bytes,41,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`
+	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,13 +419,6 @@ func (x *Map) GetTurn() []*MapVersion {
 	return nil
 }
 
-func (x *Map) GetWhereabouts() []*HomeEntry {
-	if x != nil {
-		return x.Whereabouts
-	}
-	return nil
-}
-
 type MapVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -482,6 +472,7 @@ func (x *MapVersion) GetVersion() uint64 {
 }
 
 // RetiredCell is a cell that lost its majority for good. No node runs a replica of it again.
+// Cells that are given up together have one source. The first stands for their recovery, and alone has a target and homes.
 type RetiredCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -501,11 +492,8 @@ type RetiredCell struct {
 	HomeEpochs []uint64 `protobuf:"varint,9,rep,packed,name=home_epochs,json=homeEpochs,proto3" json:"home_epochs,omitempty"`
 	// Where the homes were that had moved without any region's map saying so. The cell may have been the only one to know.
 	Forwards []*HomeEntry `protobuf:"bytes,10,rep,name=forwards,proto3" json:"forwards,omitempty"`
-	// The other cells without a majority that may have had a home instead, since nothing showed how its move ended.
-	// An entry without a name stands for every home.
-	Doubts []*HomeEntry `protobuf:"bytes,11,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	// Those of homes whose saved copy was surely served under its epoch, so that no other cell's of that epoch was.
-	ServedHomes   []string `protobuf:"bytes,12,rep,name=served_homes,json=servedHomes,proto3" json:"served_homes,omitempty"`
+	// The revision of the saved copy of each of homes. Releases before 0.6.0 left none.
+	HomeRevisions []uint64 `protobuf:"varint,13,rep,packed,name=home_revisions,json=homeRevisions,proto3" json:"home_revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,16 +598,9 @@ func (x *RetiredCell) GetForwards() []*HomeEntry {
 	return nil
 }
 
-func (x *RetiredCell) GetDoubts() []*HomeEntry {
+func (x *RetiredCell) GetHomeRevisions() []uint64 {
 	if x != nil {
-		return x.Doubts
-	}
-	return nil
-}
-
-func (x *RetiredCell) GetServedHomes() []string {
-	if x != nil {
-		return x.ServedHomes
+		return x.HomeRevisions
 	}
 	return nil
 }
@@ -638,9 +619,7 @@ type Quorum struct {
 	// The voters may still found the group. It is given nothing to keep until this is cleared.
 	Creating bool `protobuf:"varint,5,opt,name=creating,proto3" json:"creating,omitempty"`
 	// The first map of a region quorum that is being created.
-	Founding *Map `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
-	// No home has reached this cell without a map's knowing. Releases before 0.5.0 did not announce their moves.
-	Traced        bool `protobuf:"varint,7,opt,name=traced,proto3" json:"traced,omitempty"`
+	Founding      *Map `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,13 +708,6 @@ func (x *Quorum) GetFounding() *Map {
 		return x.Founding
 	}
 	return nil
-}
-
-func (x *Quorum) GetTraced() bool {
-	if x != nil {
-		return x.Traced
-	}
-	return false
 }
 
 type HomeEntry struct {
@@ -1055,7 +1027,6 @@ type Change struct {
 	Restored   uint64 `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The restore has more homes to add, or its file may not list all, so a cluster that awaits it goes on doing so.
 	RestoresMore bool           `protobuf:"varint,40,opt,name=restores_more,json=restoresMore,proto3" json:"restores_more,omitempty"`
-	Whereabouts  []*HomeEntry   `protobuf:"bytes,41,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`
 	Retired      []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Counts only if the map has none.
 	Incarnation  uint64   `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1192,13 +1163,6 @@ func (x *Change) GetRestoresMore() bool {
 		return x.RestoresMore
 	}
 	return false
-}
-
-func (x *Change) GetWhereabouts() []*HomeEntry {
-	if x != nil {
-		return x.Whereabouts
-	}
-	return nil
 }
 
 func (x *Change) GetRetired() []*RetiredCell {
@@ -1846,7 +1810,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xe4\x05\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xaf\x05\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1866,12 +1830,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0eawaits_restore\x18\x1f \x01(\bR\rawaitsRestore\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12+\n" +
 	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\x12,\n" +
-	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x129\n" +
-	"\vwhereabouts\x18) \x03(\v2\x17.kestrel.wire.HomeEntryR\vwhereabouts\"<\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turnJ\x04\b)\x10*\"<\n" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf6\x02\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1885,9 +1848,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vhome_epochs\x18\t \x03(\x04R\n" +
 	"homeEpochs\x123\n" +
 	"\bforwards\x18\n" +
-	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\x12/\n" +
-	"\x06doubts\x18\v \x03(\v2\x17.kestrel.wire.HomeEntryR\x06doubts\x12!\n" +
-	"\fserved_homes\x18\f \x03(\tR\vservedHomes\"\xa8\x02\n" +
+	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\x12%\n" +
+	"\x0ehome_revisions\x18\r \x03(\x04R\rhomeRevisionsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\x96\x02\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -1896,8 +1858,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18[ \x01(\x04R\x0ecommittedIndex\x12\x18\n" +
 	"\adesired\x18\x04 \x03(\tR\adesired\x12\x1a\n" +
 	"\bcreating\x18\x05 \x01(\bR\bcreating\x12-\n" +
-	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfounding\x12\x16\n" +
-	"\x06traced\x18\a \x01(\bR\x06traced\"K\n" +
+	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfoundingJ\x04\b\a\x10\b\"K\n" +
 	"\tHomeEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -1933,7 +1894,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\x91\x06\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\xdc\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1951,12 +1912,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vfence_floor\x18\x14 \x01(\x04R\n" +
 	"fenceFloor\x12\x1a\n" +
 	"\brestored\x18\x15 \x01(\x06R\brestored\x12#\n" +
-	"\rrestores_more\x18( \x01(\bR\frestoresMore\x129\n" +
-	"\vwhereabouts\x18) \x03(\v2\x17.kestrel.wire.HomeEntryR\vwhereabouts\x123\n" +
+	"\rrestores_more\x18( \x01(\bR\frestoresMore\x123\n" +
 	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12,\n" +
-	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\"\x88\x01\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turnJ\x04\b)\x10*\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
@@ -2064,37 +2024,34 @@ var file_wire_directory_proto_depIdxs = []int32{
 	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	8,  // 7: kestrel.wire.Map.whereabouts:type_name -> kestrel.wire.HomeEntry
-	6,  // 8: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
-	8,  // 9: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
-	8,  // 10: kestrel.wire.RetiredCell.doubts:type_name -> kestrel.wire.HomeEntry
-	4,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	18, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 17: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 18: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 19: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	8,  // 21: kestrel.wire.Change.whereabouts:type_name -> kestrel.wire.HomeEntry
-	6,  // 22: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 23: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	2,  // 24: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	19, // 25: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	4,  // 26: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	16, // 27: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	17, // 28: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 29: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	21, // 30: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	3,  // 31: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	20, // 32: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	6,  // 7: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
+	8,  // 8: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
+	4,  // 9: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 10: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	18, // 11: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 12: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	7,  // 13: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 14: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 15: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 16: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 17: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 18: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	6,  // 19: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 20: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	2,  // 21: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	19, // 22: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	4,  // 23: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	16, // 24: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	17, // 25: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 26: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	21, // 27: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	3,  // 28: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
+	20, // 29: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

@@ -242,7 +242,7 @@ func TestAHomeThatWasMovingToARetiredCellIsServedAgain(t *testing.T) {
 	o.loseReplicas(target, o.Sites[1:]...)
 	_ = move.Wait() // Its node has crashed.
 
-	// The old cell's replicas are out of the way during the recovery.
+	// The old cell's replicas are out of the way when the recovery is repeated.
 	aside := t.TempDir()
 	swap := func(away bool) {
 		for _, site := range o.Sites {
@@ -259,10 +259,13 @@ func TestAHomeThatWasMovingToARetiredCellIsServedAgain(t *testing.T) {
 		require.NoError(t, o.Start())
 		o.await("the third cell", func() bool { _, exit := o.Run("list", "r2-s0/"); return exit == 0 })
 	}
+	command := []string{"admin", "recover-cell", target.String(),
+		"--confirm", tokenInPlan.FindStringSubmatch(o.plan(target.String()))[1], "--save", filepath.Join(t.TempDir(), "salvage")}
+	o.Expect(5, "is retired", append(command, "--wait", "1ms")...)
 	swap(true)
-	o.Expect(0, "recovered", "admin", "recover-cell", target.String(),
-		"--confirm", tokenInPlan.FindStringSubmatch(o.plan(target.String()))[1], "--save", filepath.Join(t.TempDir(), "salvage"))
+	o.Expect(5, "bring back or recover "+source.String(), append(command, "--wait", "1ms")...)
 	swap(false)
+	o.Expect(0, "recovered", command...)
 	o.await("the home", func() bool { _, exit := o.Run("get", "r0-s0/key", "--timeout", "2s"); return exit == 0 })
 	require.Equal(t, want, o.contents("r0-s0/"))
 	o.Expect(3, "", "put", "r0-s0/key", "stale", "--fence", strconv.FormatUint(uint64(old.Fence()), 10))

@@ -6,7 +6,7 @@
 // before the backup began. A restore overwrites no record. After a restore or a recovery, a home's
 // fences are above all that it had before, seen or unseen, and no clock is trusted for that: a
 // restore enters a generation that the operator names, and a recovery leaps ahead inside the
-// present one.
+// present one. A recovery serves no home that another cell may serve: see takeover.go.
 //
 // # What is saved
 //

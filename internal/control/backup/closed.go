@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
@@ -86,17 +87,18 @@ func (k *Keeper) placeHomes(ctx context.Context, wanted map[string]bool) (waitin
 // closeStranded closes in a live cell those of the homes that an unfinished recovery has left in
 // none, since its salvage may be lost. It says what it waits for if there were any.
 func (k *Keeper) closeStranded(ctx context.Context, s *survey, wanted map[string]bool) (waiting string, err error) {
-	byCell := map[*wire.RetiredCell][]*kestrelv1.BackupHome{}
-	for name := range wanted {
-		if retired := s.stranded(name); retired != nil {
-			byCell[retired] = append(byCell[retired], &kestrelv1.BackupHome{Name: name, Lost: true})
-		}
+	var homes []*kestrelv1.BackupHome
+	for _, name := range s.homes(func(name string, _ holder) bool { return wanted[name] && s.stranded(name) }) {
+		homes = append(homes, &kestrelv1.BackupHome{Name: name, Lost: true})
 	}
-	for retired, homes := range byCell {
-		intake, err := k.takeOver(ctx, retired, homes, "")
-		return cmp.Or(intake.GetWaiting(), fmt.Sprintf("taking homes over from %v", group.ID(retired.Group))), err
+	if len(homes) == 0 {
+		return "", nil
 	}
-	return "", nil
+	intake, err := k.takeOver(ctx, newestRecovery(s.atlas.Root()), order{homes: homes, withoutFile: true})
+	if cells := intake.GetHeldFor(); len(cells) > 0 {
+		return "bring back or recover " + strings.Join(cells, " "), err
+	}
+	return cmp.Or(intake.GetWaiting(), "taking homes over from a retired cell"), err
 }
 
 // sortOthers lists the closed homes that the request lacks: those that it opens, because a new

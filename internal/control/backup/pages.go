@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -96,6 +99,8 @@ func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePage
 	// A cell ignores a page that is out of turn, so only what it has afterwards counts.
 	if err == nil && (state.Phase == wire.HomeState_REFUSED || state.Restoring && (page.Next == "" || state.Installed < page.Next)) {
 		err = refusef("%v did not take a page of home %s", cell, home.Name)
+	} else if errors.Is(err, route.ErrRefused) {
+		err = fmt.Errorf("%w, and so it did not take a page", err)
 	}
 	return &kestrelv1.RestorePageResponse{}, err
 }

@@ -1,11 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,15 +22,19 @@ import (
 // goneAfter is the least silence of a voter that is to count as gone. It outlasts every lease.
 const goneAfter = limits.MaximumTTL + 2*time.Second
 
-// PlanRecovery says what the recovery of a cell would save and lose. It waits out the vigil if ctx leaves time for that.
+// PlanRecovery says what the recovery of some cells would save and lose. It waits out the vigil if ctx leaves time for that.
 func (k *Keeper) PlanRecovery(ctx context.Context, request *kestrelv1.PlanRecoveryRequest) (*kestrelv1.RecoveryPlan, error) {
 	root, err := k.readRoot(ctx)
-	if err != nil || retiredCell(root, request.Cell) != nil {
+	if err != nil {
+		return nil, err
+	}
+	names := append([]string{request.Cell}, request.OtherCells...)
+	if retired, err := allRetired(root, names); err != nil || retired {
 		return &kestrelv1.RecoveryPlan{Retired: true}, err
 	}
 	for {
 		began := time.Now()
-		_, plan, err := k.plan(ctx, request.Cell)
+		_, plan, err := k.plan(ctx, names)
 		deadline, _ := ctx.Deadline()
 		if !errors.Is(err, errWatching) || time.Until(deadline) < 2*(time.Since(began)+vigilPause) || !sleep.For(ctx, vigilPause) {
 			return plan, err
@@ -48,15 +52,6 @@ func (k *Keeper) readRoot(ctx context.Context) (*wire.Map, error) {
 	return root, nil
 }
 
-func retiredCell(root *wire.Map, name string) *wire.RetiredCell {
-	for _, retired := range root.Retired {
-		if group.ID(retired.Group).String() == name {
-			return retired
-		}
-	}
-	return nil
-}
-
 func namedCell(atlas directory.Atlas, name string) (directory.Placed, error) {
 	for _, placed := range atlas.Groups() {
 		if placed.ID.IsCell() && placed.ID.String() == name {
@@ -69,113 +64,103 @@ func namedCell(atlas directory.Atlas, name string) (directory.Placed, error) {
 	return directory.Placed{}, invalidf("there is no cell %q", name)
 }
 
-func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.RecoveryPlan, error) {
-	placed, err := namedCell(k.Maps.Atlas(), name)
-	if err != nil {
-		return nil, nil, err
-	}
-	// If no replica survives, only its region's map names the cell's homes, and the cache may lack the newest.
-	k.answering(ctx, []group.ID{placed.Parent})
-	s, err := k.survey(ctx, true)
-	if err != nil {
-		return nil, nil, err
-	}
-	a := s.accounts[placed.ID]
-	if a == nil || a.silence == nil {
-		return nil, nil, refusef("%s has a majority, and needs no recovery", name)
-	}
-	plan := &kestrelv1.RecoveryPlan{Survivor: a.survivor, LastIndex: a.echoes[a.survivor].GetStatus().GetLastIndex()}
-	if plan.SilentSites, err = checkGone(a); err != nil {
-		return nil, nil, err
-	}
-	if err := k.checkSilence(a.Placed, plan.SilentSites); err != nil {
-		return nil, nil, err
-	}
-	if a.survivor != "" {
-		plan.Warnings = append(plan.Warnings, salvaged(a))
-	}
-	if err := s.planHomes(a, plan); err != nil {
-		return nil, nil, err
-	}
-	for _, id := range slices.Sorted(maps.Keys(s.accounts)) {
-		if id != a.ID && !s.answers(id) {
-			plan.Warnings = append(plan.Warnings, fmt.Sprintf("%v has no majority either: if a home moved there and no map has a note of it, it will be served twice should %v return", id, id))
+func (k *Keeper) plan(ctx context.Context, names []string) (*survey, *kestrelv1.RecoveryPlan, error) {
+	var cells, regions []group.ID
+	for _, name := range names {
+		placed, err := namedCell(k.Maps.Atlas(), name)
+		if err != nil {
+			return nil, nil, err
 		}
+		cells, regions = append(cells, placed.ID), append(regions, placed.Parent)
 	}
-	plan.Warnings = append(plan.Warnings, "every lease and queue of these homes ends")
-	digest := sha256.Sum256(append([]byte(k.ClusterID+name), wire.Encode(plan)...))
+	slices.Sort(cells)
+	cells = slices.Compact(cells)
+	// If no replica survives, only its region's map names a cell's homes, and the cache may lack the newest.
+	s, err := k.surveyAll(ctx, regions...)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan := &kestrelv1.RecoveryPlan{}
+	if plan.SilentSites, err = k.checkLost(s, cells); err != nil {
+		return nil, nil, err
+	}
+	if err := s.planHomes(cells, plan); err != nil {
+		return nil, nil, err
+	}
+	digest := sha256.Sum256(append([]byte(k.ClusterID+listCells(cells)), wire.Encode(plan)...))
 	plan.Token = fmt.Sprintf("%x", digest[:5])
 	return s, plan, nil
 }
 
-// waiting lists, for a cell without a majority, the others whose homes' last copies it has. They are recovered before it.
-type waiting map[group.ID][]group.ID
-
-// leads reports whether one cell waits for another, directly or through others.
-func (w waiting) leads(from, to group.ID) bool {
-	reached := []group.ID{from}
-	for i := 0; i < len(reached); i++ {
-		for _, next := range w[reached[i]] {
-			if !slices.Contains(reached, next) {
-				reached = append(reached, next)
-			}
+// checkLost refuses cells of which any may still serve, and lists their silent sites.
+func (k *Keeper) checkLost(s *survey, cells []group.ID) (sites []string, err error) {
+	var watching error
+	for _, id := range cells {
+		if !s.silent(id) {
+			return nil, refusef("%v has a majority, and needs no recovery", id)
+		}
+		silent, err := checkGone(s.accounts[id])
+		if err == nil {
+			sites = append(sites, silent...)
+			err = k.checkSilence(s.accounts[id].Placed, silent)
+		}
+		// The cells' vigils run side by side.
+		if watching == nil || errors.Is(watching, errWatching) {
+			watching = cmp.Or(err, watching)
 		}
 	}
-	return slices.Contains(reached, to)
+	slices.Sort(sites)
+	return slices.Compact(sites), watching
 }
 
-// planHomes lists the homes that the recovery of a cell takes, and leaves their holders with the copies to save.
-func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
-	waits := waiting{}
-	s.awaitArrivals(a.ID, waits)
-	for _, home := range s.homes(func(_ string, h holder) bool { return h.older != nil }) {
-		h := s.holders[home]
-		switch retired := s.salvageAfter(h.older.state); {
-		case retired != nil:
-			if h.older.cell == a.ID && s.stranded(home) != nil {
-				plan.Warnings = append(plan.Warnings, fmt.Sprintf("home %s is left to the recovery of %v, whose salvage has it", home, group.ID(retired.Group)))
-			}
-			h.older = nil
-		case h.state != nil || s.answers(h.older.cell):
-		// The survivor has missed the home's return.
-		case s.leadsNowhere(home):
-			h.cell = h.older.cell
-		case s.answers(h.cell):
-			h.older = nil
-		case h.older.cell != h.cell:
-			waits[h.older.cell] = append(waits[h.older.cell], h.cell)
-		}
-		s.holders[home] = h
+func listCells(cells []group.ID) string { return strings.Trim(fmt.Sprint(cells), "[]") }
+
+// planHomes lists the homes that no cell will serve once some are given up, and leaves their holders with the copies to save.
+func (s *survey) planHomes(cells []group.ID, plan *kestrelv1.RecoveryPlan) error {
+	unheard := s.unheard()
+	if others := slices.DeleteFunc(slices.Clone(unheard), func(id group.ID) bool { return slices.Contains(cells, id) }); len(others) > 0 {
+		return refusef("every other cell must say which homes it serves, and no majority answers for %s. "+
+			"Bring those voters back, or give up all these cells together: admin recover-cell %s", listCells(others), listCells(unheard))
 	}
-	for _, home := range s.homes(func(_ string, h holder) bool {
-		return h.cell == a.ID || group.ID(h.state.GetTarget()) == a.ID || h.older != nil && h.older.cell == a.ID
-	}) {
-		h, planned := s.holders[home], &kestrelv1.BackupHome{Name: home, Region: a.Region}
-		switch {
-		// That cell may return and serve the home, so only its own recovery can take it.
-		case h.cell != a.ID && h.state == nil:
-			last := fmt.Sprintf("home %s has moved, or was about to, to %v, which has no majority either, and %v has its last copy", home, h.cell, a.ID)
-			if !waits.leads(h.cell, a.ID) {
-				return refusef("%s: bring %v back, or recover it first", last, h.cell)
-			}
-			// Each would wait for the other, so the salvage keeps the copy meanwhile.
-			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h),
-				fmt.Sprintf("%s: this recovery saves that, and ends only if it is repeated once %v is back or recovered", last, h.cell))
-		case h.older != nil:
-			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h))
-		// Of two cells that may have it, the last to be recovered closes it.
-		case h.state == nil && s.silent(h.rather):
-			continue
-		case h.state == nil || h.state.Restoring:
-			planned.Lost, plan.Warnings = true, append(plan.Warnings, s.lostHome(home, a.ID))
-		default:
-			planned.Records = h.state.Records
+	first := s.accounts[cells[0]]
+	plan.Survivor, plan.LastIndex = first.survivor, first.echoes[first.survivor].GetStatus().GetLastIndex()
+	for _, id := range cells {
+		if a := s.accounts[id]; a.survivor != "" {
+			plan.Warnings = append(plan.Warnings, salvaged(a))
 		}
+	}
+	saved := savedCopies(s.atlas.Root())
+	for _, name := range s.homes(func(name string, h holder) bool { return s.unserved(name) || awaited(h.state) && h.older != nil }) {
+		h, planned := s.holders[name], &kestrelv1.BackupHome{Name: name, Region: s.region(name)}
+		best := h.saved().state
+		if best.GetRestoring() {
+			best = nil
+		}
+		// An earlier recovery has the home in hand, or has closed it.
+		earlier := s.atlas.Retired(h.cell) || s.answers(h.cell) && (awaited(h.state) || s.accounts[h.cell].home(name).GetBar() > h.epoch)
+		switch {
+		case best != nil && !saved[name].newerThan(best):
+			planned.Records = best.Records
+			if h.older != nil {
+				plan.Warnings = append(plan.Warnings, olderCopy(name, h))
+			}
+		case saved[name].recovery != nil && (earlier || best != nil && h.older == nil):
+			if s.silent(h.saved().cell) {
+				plan.Warnings = append(plan.Warnings, fmt.Sprintf("home %s is left to the recovery of %v, whose salvage has it", name, group.ID(saved[name].recovery.Group)))
+			}
+			continue
+		case earlier:
+			continue
+		default:
+			planned.Lost, plan.Warnings = true, append(plan.Warnings, s.lostHome(name, h.cell))
+			h = holder{cell: h.cell, epoch: h.epoch}
+		}
+		// No cell will come to show the home, so the salvage does not wait for that.
+		h.astray = true
+		s.holders[name] = h
 		plan.Homes = append(plan.Homes, planned)
 	}
-	for _, doubt := range s.doubts(a.ID) {
-		plan.Warnings = append(plan.Warnings, doubtWarning(doubt, a.ID))
-	}
+	plan.Warnings = append(plan.Warnings, "every lease and queue of these homes ends")
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -41,7 +42,7 @@ func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest,
 	}}
 	var err error
 	if request.Cell != "" {
-		err = r.salvageCell(ctx, request.Cell)
+		err = r.salvageCells(ctx, append([]string{request.Cell}, request.OtherCells...))
 	} else {
 		err = r.readAll(ctx, request.Salvage)
 	}
@@ -86,16 +87,16 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 		case len(r.saved) > saved:
 			progressAt = time.Now()
 		case !stuck:
-		case s.stranded(left[0]) != nil:
-			return refusef("home %s is served nowhere: finish the recovery of %v first", left[0], s.holders[left[0]].cell)
+		case s.stranded(left[0]):
+			return refusef("home %s is served nowhere: finish the recovery of %v first", left[0], s.recoveryOf(left[0]))
 		default:
 			return errors.Join(refusef("home %s cannot be read: it is on its way to %v", left[0], s.holders[left[0]].cell), err)
 		}
 	}
 }
 
-func (r *reading) salvageCell(ctx context.Context, name string) error {
-	s, plan, err := r.plan(ctx, name)
+func (r *reading) salvageCells(ctx context.Context, names []string) error {
+	s, plan, err := r.plan(ctx, names)
 	if err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (r *reading) salvageCell(ctx context.Context, name string) error {
 		return err
 	}
 	if len(r.saved) < len(homes) {
-		return refusef("the homes of %s changed while they were read", name)
+		return refusef("the homes of %s changed while they were read", strings.Join(names, " "))
 	}
 	r.summary.RecoveryToken, r.summary.Warnings = plan.Token, plan.Warnings
 	return nil
@@ -158,6 +159,16 @@ func (r *reading) sweep(ctx context.Context, s *survey, homes []string, salvage 
 		}
 	}
 	return failure
+}
+
+// recoveryOf names the recovery that a stranded home waits for.
+func (s *survey) recoveryOf(name string) group.ID {
+	for _, recovery := range slices.Backward(recoveries(s.atlas.Root())) {
+		if slices.Contains(recovery.Homes, name) || slices.Contains(recovery.LostHomes, name) {
+			return group.ID(recovery.Group)
+		}
+	}
+	return group.ID(newestRecovery(s.atlas.Root()).Group)
 }
 
 func (s *survey) lostHome(name string, cell group.ID) string {

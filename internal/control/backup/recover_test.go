@@ -120,7 +120,8 @@ func TestRecoverCell(t *testing.T) {
 	require.Contains(t, plan, "Silent sites: "+strings.Join(slices.Sorted(slices.Values(doomed)), " "))
 	o.Expect(4, "is not that of plan", append(recovery, "--confirm", "0123456789", "--save", salvage)...)
 	confirm := slices.Concat(recovery, []string{"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", salvage})
-	o.Expect(0, "recovered 8 records of 3 homes", confirm...)
+	done := o.Expect(0, "recovered 8 records of 3 homes", confirm...)
+	require.Contains(t, done, "they may serve a retired cell: "+strings.Join(slices.Sorted(slices.Values(doomed)), " "))
 
 	require.Equal(t, want, o.contents(home+"/"))
 	require.Equal(t, wantLarge, o.contents(cell.Homes[1]+"/"))
@@ -141,7 +142,7 @@ func TestRecoverCell(t *testing.T) {
 		o.Expect(0, "after", "get", home+"/key")
 		o.Expect(3, "", "put", home+"/key", "stale", "--fence", strconv.FormatUint(uint64(lease.Fence()), 10))
 	}
-	o.Expect(0, "recovered", confirm...)
+	require.NotContains(t, o.Expect(0, "recovered", confirm...), "Still to do")
 	o.Expect(0, "after", "get", home+"/key")
 	o.await("a new cell in its place", func() bool {
 		groups := o.groups()

@@ -241,7 +241,7 @@ func (k *Keeper) raiseFences(ctx context.Context, s *survey, floor uint64, wante
 	for _, home := range s.atlas.Root().Homes {
 		h, placed := s.holders[home.Name]
 		// Whoever creates these will do so above the floor.
-		if !wanted[home.Name] && (!placed || s.stranded(home.Name) != nil) {
+		if !wanted[home.Name] && (!placed || s.stranded(home.Name)) {
 			continue
 		}
 		if h.state == nil || h.state.GetPhase() == wire.HomeState_FROZEN || s.accounts[h.cell] == nil || s.accounts[h.cell].stats.Fence < floor {

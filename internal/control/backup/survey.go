@@ -102,6 +102,15 @@ func (k *Keeper) survey(ctx context.Context, salvage bool) (*survey, error) {
 	return s, ctx.Err()
 }
 
+// surveyAll is the survey of a recovery, which must overlook no cell that may have a home. It first reads some regions' maps, if they answer.
+func (k *Keeper) surveyAll(ctx context.Context, regions ...group.ID) (*survey, error) {
+	if err := k.Maps.LearnPublished(ctx); err != nil {
+		return nil, err
+	}
+	k.answering(ctx, regions)
+	return k.survey(ctx, true)
+}
+
 // unmapped lists the cells that homes have moved to and that the cached maps lack.
 func (s *survey) unmapped() []directory.Placed {
 	found := map[group.ID]directory.Placed{}
@@ -171,12 +180,14 @@ func (s *survey) answers(cell group.ID) bool {
 // silent reports whether the cell is known, and has no majority.
 func (s *survey) silent(cell group.ID) bool { return s.accounts[cell] != nil && !s.answers(cell) }
 
-// stranded returns the retirement of a home's cell, if no other has taken the home yet.
-func (s *survey) stranded(home string) *wire.RetiredCell {
-	if h := s.holders[home]; h.state == nil {
-		return directory.Retired(s.atlas.Root(), h.cell)
+// unheard lists the cells that are not retired and have not answered: those of the maps, and any other that a home is said to be in.
+func (s *survey) unheard() []group.ID {
+	cells := slices.Collect(maps.Keys(s.accounts))
+	for _, h := range s.holders {
+		cells = append(cells, h.cell)
 	}
-	return nil
+	slices.Sort(cells)
+	return slices.DeleteFunc(slices.Compact(cells), func(id group.ID) bool { return s.answers(id) || s.atlas.Retired(id) })
 }
 
 // fence is the highest that the root and the cells know of.

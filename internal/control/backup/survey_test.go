@@ -2,6 +2,8 @@ package backup
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -100,13 +102,13 @@ func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
 		return &wire.HomeEntry{Name: "home", Group: uint64(cell), Epoch: epoch}
 	}
 	const serving, frozen, moved, refused = wire.HomeState_SERVING, wire.HomeState_FROZEN, wire.HomeState_MOVED, wire.HomeState_REFUSED
-	const leftOut, lost, waits = -1, 0, -2
+	const leftOut, lost = -1, 0
 	closed := &wire.HomeState{Name: "home", Phase: wire.HomeState_INSTALLING, Epoch: leap, Restoring: true, Source: lostRecords}
-	salvaged := []*wire.RetiredCell{{Group: uint64(b), Floor: leap, Homes: []string{"home"}, HomeEpochs: []uint64{2}}}
-	redirected := []*wire.RetiredCell{{Group: uint64(c), Floor: leap, Homes: []string{"home"}, HomeEpochs: []uint64{2}}}
-	notSalvaged := []*wire.RetiredCell{{Group: uint64(b), Floor: leap, LostHomes: []string{"home"}}}
+	salvaged := []*wire.RetiredCell{{Group: uint64(b), Target: uint64(c), Floor: leap, Homes: []string{"home"}, HomeEpochs: []uint64{2}}}
+	redirected := []*wire.RetiredCell{{Group: uint64(c), Target: uint64(b), Floor: leap, Homes: []string{"home"}, HomeEpochs: []uint64{2}}}
+	notSalvaged := []*wire.RetiredCell{{Group: uint64(b), Target: uint64(c), Floor: leap, LostHomes: []string{"home"}}}
 	type states = map[group.ID]*wire.HomeState
-	// The cell a is recovered.
+	// The silent cells are recovered.
 	for name, test := range map[string]struct {
 		silent, live states
 		mapped       *wire.HomeEntry
@@ -121,7 +123,7 @@ func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
 		"between two live cells":        {states{a: in(serving, 1, 0)}, states{b: in(moved, 3, c), c: nil}, at(b, 2), nil, leftOut},
 		"no copy":                       {states{a: nil}, states{b: in(moved, 2, a)}, at(a, 2), nil, lost},
 		"only its old cell has it":      {states{a: nil, b: in(serving, 1, 0)}, nil, at(a, 2), nil, 2},
-		"its new cell may return":       {states{a: in(frozen, 2, b), b: nil}, nil, at(b, 2), nil, waits},
+		"its new cell has no copy":      {states{a: in(frozen, 2, b), b: nil}, nil, at(b, 2), nil, 3},
 		"a salvage has it":              {states{a: in(frozen, 2, b)}, nil, at(b, 2), salvaged, leftOut},
 		"a salvage has it, unmapped":    {states{a: in(frozen, 2, b)}, nil, at(a, 1), salvaged, leftOut},
 		"frozen before it was salvaged": {states{a: in(frozen, 2, b), b: nil}, nil, at(a, 1), redirected, leftOut},
@@ -144,18 +146,10 @@ func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
 		}
 		s.findHolders()
 		plan, records := &kestrelv1.RecoveryPlan{}, leftOut
-		if err := s.planHomes(s.accounts[a], plan); err != nil {
-			records = waits
-		} else if len(plan.Homes) > 0 {
+		require.NoError(t, s.planHomes(slices.Sorted(maps.Keys(test.silent)), plan), name)
+		if len(plan.Homes) > 0 {
 			records = int(plan.Homes[0].Records)
 		}
 		assert.Equal(t, test.records, records, name)
 	}
-}
-
-func TestAChainOfWaitingCellsIsNoCycle(t *testing.T) {
-	a, b, c := group.Cell(1, 1), group.Cell(1, 2), group.Cell(1, 3)
-	assert.False(t, waiting{a: {b}, b: {c}}.leads(b, a))
-	assert.False(t, waiting{a: {b}, b: {c}, c: {b}}.leads(b, a))
-	assert.True(t, waiting{a: {b}, b: {c}, c: {a}}.leads(b, a))
 }

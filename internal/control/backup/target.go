@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
@@ -51,40 +50,19 @@ func (k *Keeper) chooseTarget(ctx context.Context, s *survey, lost group.ID, to 
 	return 0, refusal
 }
 
-// redirect gives a recovery another target, under a higher floor.
-func (k *Keeper) redirect(ctx context.Context, s *survey, retired *wire.RetiredCell, to string) error {
-	if old := group.ID(retired.Target); !s.atlas.Retired(old) && !s.answers(old) {
-		return refusef("%v may serve some of the homes already, and has no majority: bring it back, or recover it first", old)
-	}
-	target, err := k.chooseTarget(ctx, s, group.ID(retired.Group), to)
+// redirect gives a recovery a higher floor, and perhaps another target, unless another call has just done so.
+func (k *Keeper) redirect(ctx context.Context, s *survey, recovery *wire.RetiredCell, to string) error {
+	target, err := k.chooseTarget(ctx, s, group.ID(recovery.Group), to)
 	if err != nil {
 		return err
 	}
-	next := proto.CloneOf(retired)
-	next.Target, next.Abandoned = uint64(target), append(next.Abandoned, &wire.RetiredCell{Target: retired.Target, Floor: retired.Floor})
-	return k.commitAttempt(ctx, retired, next, s.fence())
-}
-
-// barAbandoned has a recovery's earlier targets commit never to take the homes that they have not
-// begun, for which a step may still be on its way. Those that they have begun are for endMoves.
-func (k *Keeper) barAbandoned(ctx context.Context, s *survey, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome) error {
-	for _, attempt := range retired.Abandoned {
-		cell := group.ID(attempt.Target)
-		if attempt.Target == retired.Target || s.atlas.Retired(cell) {
-			continue
+	return k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
+		next := proto.CloneOf(directory.Retired(root, group.ID(recovery.Group)))
+		if next.Floor != recovery.Floor {
+			return nil, nil
 		}
-		if !s.answers(cell) {
-			return refusef("%v was to take the homes before, and has no majority: bring it back, or recover it first", cell)
-		}
-		err := each(homes, func(_ int, home *kestrelv1.BackupHome) (err error) {
-			if s.accounts[cell].home(home.Name).GetEpoch() < attempt.Floor {
-				_, err = k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_REFUSE, Home: home.Name, Epoch: attempt.Floor})
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		next.Abandoned = append(next.Abandoned, &wire.RetiredCell{Target: next.Target, Floor: next.Floor})
+		next.Target = uint64(target)
+		return attempt(root, s.fence(), next)
+	})
 }

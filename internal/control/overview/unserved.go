@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
 )
 
 // unservedWarnings names what the maps promise and no cell has: groups that are being created, and
@@ -15,6 +16,7 @@ import (
 func unservedWarnings(s *survey) (warnings []string) {
 	var unread, creating []string
 	counted, known := map[group.ID]bool{}, map[string]bool{}
+	bars, epochs, served := map[string]uint64{}, map[string]uint64{}, map[string]bool{}
 	for _, g := range s.groups {
 		if g.unread {
 			unread = append(unread, g.ID.String())
@@ -25,15 +27,22 @@ func unservedWarnings(s *survey) (warnings []string) {
 		counted[g.ID] = g.stats != nil
 		for _, home := range g.stats.GetHomes() {
 			known[home.Name] = true
+			bars[home.Name] = max(bars[home.Name], home.Bar)
+			if home.Phase != wire.HomeState_REFUSED {
+				epochs[home.Name] = max(epochs[home.Name], home.Epoch)
+			}
+			served[home.Name] = served[home.Name] || home.Phase == wire.HomeState_SERVING
 		}
 	}
-	var uncreated, unrestored []string
+	var uncreated, unrestored, barred []string
 	placed, stranded := s.atlas.Homes(), map[group.ID][]string{}
 	for _, home := range s.atlas.Root().GetHomes() {
 		entry := placed[home.Name]
 		switch cell := group.ID(entry.GetGroup()); {
 		case s.atlas.Retired(cell):
 			stranded[cell] = append(stranded[cell], home.Name)
+		case counted[cell] && !served[home.Name] && bars[home.Name] > epochs[home.Name]:
+			barred = append(barred, home.Name)
 		case known[home.Name] || entry != nil && !counted[cell]:
 		case home.Epoch == directory.FirstEpoch:
 			uncreated = append(uncreated, home.Name)
@@ -49,6 +58,7 @@ func unservedWarnings(s *survey) (warnings []string) {
 	for _, cell := range slices.Sorted(maps.Keys(stranded)) {
 		warn(stranded[cell], "%s served nowhere until admin recover-cell %v is repeated to its end", Count(len(stranded[cell]), "home"), cell)
 	}
+	warn(barred, "%s served nowhere until admin recover-cell is repeated to its end", Count(len(barred), "home"))
 	warn(unrestored, "%s left by a restore that was cut short. Repeat it, or give up the records with admin open-home", Count(len(unrestored), "home"))
 	if root := s.atlas.Root(); root.GetAwaitsRestore() && root.Restored != 0 {
 		warnings = append(warnings, "No restore has listed all the old cluster's homes yet, so unknown homes and lists across homes are refused. "+

@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/wire"
 )
 
 func TestAHomeThatNoCellHasIsNotHealthy(t *testing.T) {
@@ -15,6 +16,13 @@ func TestAHomeThatNoCellHasIsNotHealthy(t *testing.T) {
 	status := describe(s)
 	require.Equal(t, kestrelv1.StatusResponse_DEGRADED, status.Health)
 	require.Contains(t, status.Warnings[0], "2 homes not created yet")
+}
+
+func TestAHomeThatARecoveryHasBarredIsNotHealthy(t *testing.T) {
+	s := surveyOf(topologytest.Reference(3, 2))
+	home := s.groups[len(s.groups)-1].stats.Homes[0]
+	home.Phase, home.Bar = wire.HomeState_REFUSED, 1000
+	require.Contains(t, describe(s).Warnings[0], "1 home served nowhere")
 }
 
 func TestARetirementSaysThatReplicasNeedDisk(t *testing.T) {

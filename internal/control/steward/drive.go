@@ -33,9 +33,11 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 			if home.Phase != wire.HomeState_FROZEN && !leftovers(home) {
 				continue
 			}
-			if _, busy := driving.LoadOrStore(home.Name, true); !busy {
+			// A recovery may end a move whose driver still waits for the lost target. The next must not wait for that.
+			move := fmt.Sprint(home.Name, "/", home.Epoch)
+			if _, busy := driving.LoadOrStore(move, true); !busy {
 				moves.Go(func() {
-					defer driving.Delete(home.Name)
+					defer driving.Delete(move)
 					if err := s.drive(ctx, cell, home); err != nil && ctx.Err() == nil {
 						s.Log.Warn("a home stays frozen until its move ends", "home", home.Name, "to", group.ID(home.Target), "error", err)
 						pause(ctx, time.Second, nil)

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
@@ -24,8 +22,6 @@ const (
 	slackPatience = 2 * time.Second
 	// ownerPatience is how long a move waits for owners to expire.
 	ownerPatience = limits.MaximumTTL + slackPatience
-	// announcePatience is how long a parent has to note a move.
-	announcePatience = 4 * time.Second
 	// Before a home is frozen, the connections that will carry it get so much padding, and so many
 	// round trips to send it, but no more than longestWarming.
 	warmBytes      = 4 << 20
@@ -59,9 +55,6 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		return err
 	}
 	epoch := state.Epoch + 1
-	if err := s.announceMove(ctx, home, from, to, epoch); err != nil {
-		return err
-	}
 	target, err := s.readyMove(ctx, from, groups[at].Quorum)
 	if err != nil {
 		return err
@@ -90,31 +83,6 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(to), Epoch: epoch}}}, nil
 	})
 	return nil
-}
-
-// announceMove has a parent note both ends of a move. A recovery of the old cell may have only a
-// survivor that missed the move, and must not serve a home that the new cell may serve too.
-func (s *Steward) announceMove(ctx context.Context, home string, from, to group.ID, epoch uint64) (err error) {
-	ends := []*wire.HomeEntry{{Name: home, Group: uint64(from), Epoch: epoch - 1}, {Name: home, Group: uint64(to), Epoch: epoch}}
-	parents := []group.ID{group.Root}
-	for _, placed := range s.Maps.Atlas().Cells() {
-		if placed.ID == from {
-			parents = append(parents, placed.Parent)
-		}
-	}
-	for _, parent := range parents {
-		step, cancel := context.WithTimeout(ctx, announcePatience)
-		err = s.Maps.Update(step, parent, func(m *wire.Map) (*wire.Change, error) {
-			if slices.ContainsFunc(m.Whereabouts, func(noted *wire.HomeEntry) bool { return proto.Equal(noted, ends[1]) }) {
-				return nil, nil
-			}
-			return &wire.Change{Whereabouts: ends}, nil
-		})
-		if cancel(); err == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("%w: neither the root nor the quorum of the home's region has taken note of the move (%s)", route.ErrRefused, err.Error())
 }
 
 // readyMove does what comes before a freeze, and returns the status of the target's leader. That takes

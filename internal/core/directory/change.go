@@ -50,7 +50,6 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 
 		SpentGenerations: old.SpentGenerations,
 		Turn:             old.Turn,
-		Whereabouts:      noted(old.Whereabouts, change.Whereabouts),
 	}
 	if len(change.Turn) > 0 {
 		next.Turn = change.Turn
@@ -64,24 +63,6 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		return nil, err
 	}
 	return next, nil
-}
-
-// noted keeps the whereabouts of each home's last two epochs, since the move to the later one may yet fail.
-func noted(old, added []*wire.HomeEntry) []*wire.HomeEntry {
-	if len(added) == 0 {
-		return old
-	}
-	all := slices.Concat(old, added)
-	newest := map[string]uint64{}
-	for _, entry := range all {
-		newest[entry.Name] = max(newest[entry.Name], entry.Epoch)
-	}
-	type key struct {
-		name        string
-		cell, epoch uint64
-	}
-	all = slices.DeleteFunc(all, func(entry *wire.HomeEntry) bool { return entry.Epoch+1 < newest[entry.Name] })
-	return upsert(nil, all, func(entry *wire.HomeEntry) key { return key{entry.Name, entry.Group, entry.Epoch} })
 }
 
 // upsert keeps each old entry at its position.

@@ -23,7 +23,7 @@ func Founding(fleet *topology.Topology) []*wire.Map {
 	root := &wire.Map{Group: uint64(group.Root), Version: 1, Settings: SettingsEntry(fleet.Settings)}
 	all := []*wire.Map{root}
 	for _, g := range placement.Genesis(fleet) {
-		quorum := &wire.Quorum{Group: uint64(g.ID), Voters: g.Voters, Desired: g.Voters, Traced: g.ID.IsCell()}
+		quorum := &wire.Quorum{Group: uint64(g.ID), Voters: g.Voters, Desired: g.Voters}
 		if g.ID.IsCell() {
 			parent := all[len(all)-1]
 			parent.Quorums = append(parent.Quorums, quorum)

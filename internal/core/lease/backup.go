@@ -71,6 +71,8 @@ func (s *State) beginRestore(h *home, step *wire.MoveStep) *wire.Result {
 	switch {
 	case page.GetSource() == 0 || Fence(page.Fence) > MaxFence:
 		return failure(wire.Code_INVALID, "the step has no valid page")
+	case h.bars(step.Epoch):
+		return barred(h)
 	case page.Restore:
 		return s.revive(h, step)
 	case h == nil:

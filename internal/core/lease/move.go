@@ -39,6 +39,8 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 		result = s.beginRestore(h, step)
 	case wire.MoveStep_REFUSE:
 		result = s.refuse(h, step)
+	case wire.MoveStep_BAR:
+		result = s.bar(step)
 	case wire.MoveStep_FINISH:
 		// The step is repeated until the home has no records. Those that are left are never served.
 		if frozen || h != nil && h.Phase == wire.HomeState_MOVED && h.Epoch == step.Epoch {
@@ -46,7 +48,9 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 			h.Phase = wire.HomeState_MOVED
 		}
 	case wire.MoveStep_THAW:
-		if frozen {
+		if frozen && h.bars(step.Epoch) {
+			result = barred(h)
+		} else if frozen {
 			silent := s.silentClaimants(h)
 			s.serve(h)
 			s.spend(h, silent)
@@ -203,6 +207,9 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 			saved.Fence > page.Fence || page.Next != "" && saved.Key > page.Next {
 			return failure(wire.Code_INVALID, "record %q does not belong in this page", saved.Key)
 		}
+	}
+	if h.bars(step.Epoch) && !h.serving() {
+		return barred(h)
 	}
 	if page.Restore && (h == nil || h.Source != page.Source || step.Epoch > h.Epoch) {
 		return failure(wire.Code_INVALID, "the home is not being restored from this backup")

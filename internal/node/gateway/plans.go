@@ -42,7 +42,7 @@ func (t *team) reaches(homes []*wire.HomeState) bool {
 func reaches(prefix string, homes []*wire.HomeState) bool {
 	return strings.HasPrefix(prefix, limits.AnyHome) || slices.ContainsFunc(homes, func(home *wire.HomeState) bool {
 		_, opened := limits.Opens(prefix, home.Name)
-		return opened && home.Phase != wire.HomeState_MOVED
+		return opened && home.Phase != wire.HomeState_MOVED && home.Phase != wire.HomeState_REFUSED
 	})
 }
 

@@ -203,14 +203,24 @@ func (c *Client) swapWithMajority(ctx context.Context, cell group.ID, save bool)
 	return fmt.Errorf("%w: only %d of the %d voters of %v answer", route.ErrRefused, answered, len(voters), cell)
 }
 
+// LearnPublished learns of every cell that has been given a home, even if its region's quorum and other cells are lost.
+func (c *Client) LearnPublished(ctx context.Context) error {
+	defer c.Route()
+	return c.swapWithMajority(ctx, group.Root, false)
+}
+
 // Publish must succeed before a cell is given a home. It has most voters of some cell that has
 // homes already save this node's maps, where [Client.Current] finds them without any parent.
+// So do most of the root's voters, where [Client.LearnPublished] finds them without any cell.
 func (c *Client) Publish(ctx context.Context, cell group.ID) error {
 	if homes, err := c.homesOf(ctx, cell); err != nil || len(homes) > 0 {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()
+	if err := c.swapWithMajority(ctx, group.Root, true); err != nil {
+		return err
+	}
 	others := slices.DeleteFunc(c.Atlas().Cells(), func(p directory.Placed) bool { return p.ID == cell })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	published := make(chan struct{}, len(others))

@@ -226,3 +226,22 @@ func TestAStartingNodeAsksUntilItsMapsAreCurrent(t *testing.T) {
 		require.Equal(t, settleTimeout, time.Since(began), "it starts without anyone")
 	})
 }
+
+func TestTheRootsVotersKnowEveryCellThatHasHadAHome(t *testing.T) {
+	withWorld(t, topologytest.Reference(3, 20), "", func(w *world) {
+		idle := w.idle()
+		cell := w.addCell(idle[0], idle[0])
+		w.set(func() {
+			for _, placed := range w.truth.Groups() {
+				w.down[placed.ID] = placed.ID != group.Root
+			}
+		})
+		stale := w.clients[idle[1]]
+		knows := func() bool {
+			return slices.ContainsFunc(stale.Atlas().Cells(), func(p directory.Placed) bool { return p.ID == cell })
+		}
+		require.False(t, knows())
+		require.NoError(t, stale.LearnPublished(w.t.Context()))
+		require.True(t, knows())
+	})
+}
