@@ -7,8 +7,7 @@
 - **Cost:** a search waits up to 5 s if half of the regions, counting the node's own, are represented by nodes that have just restarted. In a fleet of two regions one restart is enough. Every message has 6 bytes more.
 - **Test:** the case, and `TestWitnessesThatRestartedDuringAFreezeCannotVouchForTheTimeThatTheyTookFromIt`.
 
-**What is left:** if the restarted nodes' time has by chance reached the frozen one, and passed it by less than 5 s, they do not leap and the frozen nodes leap too little. A frozen node that leaps [waits](bug-restarted-region-trusts-frozen-two.md), but a restarted one does not. That takes a freeze about as long as the fleet had been up.
-`TestWitnessesWhoseUptimeMatchesAFrozenClockStillVouchForIt` shows it in the simulator.
-Before frozen nodes waited, that test's frozen node gave old reports with no flag, and its restarted one gave them flagged, as the thawed sites were partial. Now the first gives none, and the second's are not flagged.
+**What was left** was an uptime that matches the frozen clock. That has [its own entry](bug-uptime-matches-frozen-clock.md).
+
 A first version made a node unsure after any leap. Two regions that thawed then waited 5 s for nothing, and `search/frozen-witness-vouches` got no answer in time.
 Starting the time from the date was rejected: one node with a date far ahead would take the fleet there, and every later restart would be behind again.

@@ -209,9 +209,11 @@ type BackupPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Home  string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
 	// The last key of the page before, and of this one unless it is the home's last.
-	After         string          `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Next          string          `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	Records       []*BackupRecord `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	After   string          `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Next    string          `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Records []*BackupRecord `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	// On the last page: the hosts that the home's site expects, in the nodes' own encoding.
+	Hosts         []byte `protobuf:"bytes,70,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *BackupPage) GetNext() string {
 func (x *BackupPage) GetRecords() []*BackupRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *BackupPage) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
 	}
 	return nil
 }
@@ -1381,13 +1390,14 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryH\x00R\x06commit\x12\x18\n" +
 	"\x06rewind\x18\x03 \x01(\bH\x00R\x06rewind\x125\n" +
 	"\asummary\x18\x04 \x01(\v2\x19.kestrel.v1.BackupSummaryH\x00R\asummaryB\x06\n" +
-	"\x04kind\"~\n" +
+	"\x04kind\"\x94\x01\n" +
 	"\n" +
 	"BackupPage\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x122\n" +
-	"\arecords\x18\x04 \x03(\v2\x18.kestrel.v1.BackupRecordR\arecords\"\xbc\x01\n" +
+	"\arecords\x18\x04 \x03(\v2\x18.kestrel.v1.BackupRecordR\arecords\x12\x14\n" +
+	"\x05hosts\x18F \x01(\fR\x05hosts\"\xbc\x01\n" +
 	"\fBackupRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -250,8 +250,8 @@ type ReportRequest struct {
 	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Optional: the highest serial that the sender has sent to any other node. It shows which hosts are back from there.
 	SerialElsewhere uint64 `protobuf:"varint,10,opt,name=serial_elsewhere,json=serialElsewhere,proto3" json:"serial_elsewhere,omitempty"`
-	// Optional: up to eight other sites that may expect the hosts whose reports are their last. The node tells those
-	// sites, as soon as it reaches them. Name one only if it has been sent no higher serial, and give serial_elsewhere in every call.
+	// Optional: up to eight other sites that may expect the hosts whose reports are their last. The node strikes the
+	// hosts from their lists. Name one only if it has been sent no higher serial, and give serial_elsewhere in every call.
 	OtherSites    []string `protobuf:"bytes,11,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -374,7 +374,9 @@ type ReportResponse struct {
 	// The node reads ReportRequest.compact, for as long as its clock has this epoch.
 	TakesCompact bool `protobuf:"varint,3,opt,name=takes_compact,json=takesCompact,proto3" json:"takes_compact,omitempty"`
 	// The node's site.
-	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	// The site's list, in the cell of its home, has all that the call says of which hosts go on. Until then only the node's disk has.
+	Enrolled      bool `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *ReportResponse) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *ReportResponse) GetEnrolled() bool {
+	if x != nil {
+		return x.Enrolled
+	}
+	return false
 }
 
 type SearchRequest struct {
@@ -1035,12 +1044,13 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x10serial_elsewhere\x18\n" +
 	" \x01(\x04R\x0fserialElsewhere\x12\x1f\n" +
 	"\vother_sites\x18\v \x03(\tR\n" +
-	"otherSites\"\x92\x01\n" +
+	"otherSites\"\xae\x01\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
 	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"\xa7\x02\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1a\n" +
+	"\benrolled\x18\x05 \x01(\bR\benrolled\"\xa7\x02\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +

@@ -29,7 +29,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// HostSearch is served by every node and needs no quorum. Bad input fails with INVALID_ARGUMENT,
+// HostSearch is served by every node and waits for no quorum. Bad input fails with INVALID_ARGUMENT,
 // and a call past a rate limit with RESOURCE_EXHAUSTED.
 type HostSearchClient interface {
 	// Report gives the node the current state of some hosts of its site.
@@ -79,7 +79,7 @@ type HostSearch_SearchClient = grpc.ServerStreamingClient[SearchPage]
 // All implementations must embed UnimplementedHostSearchServer
 // for forward compatibility.
 //
-// HostSearch is served by every node and needs no quorum. Bad input fails with INVALID_ARGUMENT,
+// HostSearch is served by every node and waits for no quorum. Bad input fails with INVALID_ARGUMENT,
 // and a call past a rate limit with RESOURCE_EXHAUSTED.
 type HostSearchServer interface {
 	// Report gives the node the current state of some hosts of its site.

@@ -20,14 +20,14 @@ import (
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	service.Listed = n.listed
-	service.Leaving = n.leaving
+	service.Cells = &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas}
 	service.Stranded = n.stranded
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()
 	}
 	kestrelv1.RegisterHostSearchServer(n.GRPC, service)
 	n.Search = service
-	n.Go("search roll", service.OpenRoll(n.Config.DataDir, n.Log).Run)
+	service.OpenOutbox(n.Config.DataDir, n.Log)
 	n.Go("search", service.Run)
 	n.Go("agents", n.shedAgents)
 	return nil
@@ -75,9 +75,4 @@ func (n *Node) listed() bool {
 		return !atlas.Complete()
 	}
 	return site.State != wire.SiteEntry_RETIRING && region.State == wire.RegionEntry_ACTIVE
-}
-
-func (n *Node) leaving() bool {
-	site, _ := n.Maps.Atlas().Site(n.Site.Name)
-	return site.GetState() != wire.SiteEntry_ACTIVE
 }

@@ -9,6 +9,7 @@
 package wire
 
 import (
+	hostwire "example.com/kestrel/internal/wire/hostwire"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -499,6 +500,7 @@ type Operation struct {
 	//	*Operation_RaiseFences
 	//	*Operation_Answered
 	//	*Operation_CopyDrains
+	//	*Operation_AmendHosts
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
@@ -698,6 +700,15 @@ func (x *Operation) GetCopyDrains() *CopyDrains {
 	return nil
 }
 
+func (x *Operation) GetAmendHosts() *hostwire.AmendHosts {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_AmendHosts); ok {
+			return x.AmendHosts
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
@@ -768,6 +779,10 @@ type Operation_CopyDrains struct {
 	CopyDrains *CopyDrains `protobuf:"bytes,20,opt,name=copy_drains,json=copyDrains,proto3,oneof"`
 }
 
+type Operation_AmendHosts struct {
+	AmendHosts *hostwire.AmendHosts `protobuf:"bytes,70,opt,name=amend_hosts,json=amendHosts,proto3,oneof"`
+}
+
 func (*Operation_Write) isOperation_Kind() {}
 
 func (*Operation_Acquire) isOperation_Kind() {}
@@ -793,6 +808,8 @@ func (*Operation_RaiseFences) isOperation_Kind() {}
 func (*Operation_Answered) isOperation_Kind() {}
 
 func (*Operation_CopyDrains) isOperation_Kind() {}
+
+func (*Operation_AmendHosts) isOperation_Kind() {}
 
 // Write changes records of one home, each at most once, all or none.
 type Write struct {
@@ -2501,6 +2518,7 @@ type Query struct {
 	//	*Query_Watch
 	//	*Query_Stats
 	//	*Query_Export
+	//	*Query_Hosts
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// The most that the records or events in the answer to a get, list or watch may take. Zero is a
 	// whole page.
@@ -2600,6 +2618,15 @@ func (x *Query) GetExport() *ExportQuery {
 	return nil
 }
 
+func (x *Query) GetHosts() *hostwire.HostsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Hosts); ok {
+			return x.Hosts
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
@@ -2639,6 +2666,10 @@ type Query_Export struct {
 	Export *ExportQuery `protobuf:"bytes,6,opt,name=export,proto3,oneof"`
 }
 
+type Query_Hosts struct {
+	Hosts *hostwire.HostsQuery `protobuf:"bytes,70,opt,name=hosts,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -2650,6 +2681,8 @@ func (*Query_Watch) isQuery_Kind() {}
 func (*Query_Stats) isQuery_Kind() {}
 
 func (*Query_Export) isQuery_Kind() {}
+
+func (*Query_Hosts) isQuery_Kind() {}
 
 type ListQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3040,7 +3073,8 @@ type Answer struct {
 	// Of a push: the stream position that it continues from.
 	After uint64 `protobuf:"varint,15,opt,name=after,proto3" json:"after,omitempty"`
 	// Of a stream: means nothing, and is passed on to the client. See Command.check_heirs_of.
-	Padding       []byte `protobuf:"bytes,16,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding       []byte               `protobuf:"bytes,16,opt,name=padding,proto3" json:"padding,omitempty"`
+	Hosts         []*hostwire.HostList `protobuf:"bytes,70,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3183,6 +3217,13 @@ func (x *Answer) GetAfter() uint64 {
 func (x *Answer) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
+	}
+	return nil
+}
+
+func (x *Answer) GetHosts() []*hostwire.HostList {
+	if x != nil {
+		return x.Hosts
 	}
 	return nil
 }
@@ -3696,7 +3737,9 @@ type ExportPage struct {
 	Sessions []*MovedSession `protobuf:"bytes,21,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// On the last page of a move: the owners and waiters that the replica has not heard lately. Their
 	// silent_ms counts no time before the replica had the freeze.
-	Silent        []*SessionRound `protobuf:"bytes,22,rep,name=silent,proto3" json:"silent,omitempty"`
+	Silent []*SessionRound `protobuf:"bytes,22,rep,name=silent,proto3" json:"silent,omitempty"`
+	// On the last page.
+	Hosts         *hostwire.HostList `protobuf:"bytes,70,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3804,6 +3847,13 @@ func (x *ExportPage) GetSessions() []*MovedSession {
 func (x *ExportPage) GetSilent() []*SessionRound {
 	if x != nil {
 		return x.Silent
+	}
+	return nil
+}
+
+func (x *ExportPage) GetHosts() *hostwire.HostList {
+	if x != nil {
+		return x.Hosts
 	}
 	return nil
 }
@@ -5673,7 +5723,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/history.proto\x1a\x10wire/group.proto\"\xa9\x03\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\"\xa9\x03\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -5685,7 +5735,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
 	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12$\n" +
 	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\x124\n" +
-	"\alapsing\x18\t \x03(\v2\x1a.kestrel.wire.SessionRoundR\alapsing\"\xce\x06\n" +
+	"\alapsing\x18\t \x03(\v2\x1a.kestrel.wire.SessionRoundR\alapsing\"\x8b\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -5706,7 +5756,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\fraise_fences\x18\x10 \x01(\v2\x19.kestrel.wire.RaiseFencesH\x00R\vraiseFences\x124\n" +
 	"\banswered\x18\x13 \x01(\v2\x16.kestrel.wire.AnsweredH\x00R\banswered\x12;\n" +
 	"\vcopy_drains\x18\x14 \x01(\v2\x18.kestrel.wire.CopyDrainsH\x00R\n" +
-	"copyDrains\x12\x18\n" +
+	"copyDrains\x12;\n" +
+	"\vamend_hosts\x18F \x01(\v2\x18.kestrel.wire.AmendHostsH\x00R\n" +
+	"amendHosts\x12\x18\n" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
 	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
@@ -5890,14 +5942,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
-	"\x06MOVING\x10\x02\"\xbd\x02\n" +
+	"\x06MOVING\x10\x02\"\xef\x02\n" +
 	"\x05Query\x12\x12\n" +
 	"\x03get\x18\x01 \x01(\tH\x00R\x03get\x12-\n" +
 	"\x04list\x18\x02 \x01(\v2\x17.kestrel.wire.ListQueryH\x00R\x04list\x123\n" +
 	"\x06stream\x18\x03 \x01(\v2\x19.kestrel.wire.StreamQueryH\x00R\x06stream\x120\n" +
 	"\x05watch\x18\x04 \x01(\v2\x18.kestrel.wire.WatchQueryH\x00R\x05watch\x120\n" +
 	"\x05stats\x18\x05 \x01(\v2\x18.kestrel.wire.StatsQueryH\x00R\x05stats\x123\n" +
-	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06export\x12\x1b\n" +
+	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06export\x120\n" +
+	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
 	"\x04kind\"\x97\x01\n" +
 	"\tListQuery\x12\x16\n" +
@@ -5929,7 +5982,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05count\x18\a \x03(\v2\x13.kestrel.wire.DrainR\x05count\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\x99\x04\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xc7\x04\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -5948,7 +6001,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vneeds_bytes\x18\x0e \x01(\rR\n" +
 	"needsBytes\x12\x14\n" +
 	"\x05after\x18\x0f \x01(\x04R\x05after\x12\x18\n" +
-	"\apadding\x18\x10 \x01(\fR\apadding\"\xb8\x01\n" +
+	"\apadding\x18\x10 \x01(\fR\apadding\x12,\n" +
+	"\x05hosts\x18F \x03(\v2\x16.kestrel.wire.HostListR\x05hosts\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -6046,7 +6100,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\x87\x03\n" +
+	"\aREFUSED\x10\x04\"\xb5\x03\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
@@ -6059,7 +6113,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tcancelled\x18\b \x03(\x06R\tcancelled\x12,\n" +
 	"\x06voided\x18\x14 \x03(\v2\x14.kestrel.wire.VoidedR\x06voided\x126\n" +
 	"\bsessions\x18\x15 \x03(\v2\x1a.kestrel.wire.MovedSessionR\bsessions\x122\n" +
-	"\x06silent\x18\x16 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x06silent\"\xd0\x01\n" +
+	"\x06silent\x18\x16 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x06silent\x12,\n" +
+	"\x05hosts\x18F \x01(\v2\x16.kestrel.wire.HostListR\x05hosts\"\xd0\x01\n" +
 	"\fMovedSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -6312,7 +6367,10 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Deal_Heir)(nil),           // 53: kestrel.wire.Deal.Heir
 	(*SavedSession_Notice)(nil), // 54: kestrel.wire.SavedSession.Notice
 	(*Shortage)(nil),            // 55: kestrel.wire.Shortage
-	(*Episode)(nil),             // 56: kestrel.wire.Episode
+	(*hostwire.AmendHosts)(nil), // 56: kestrel.wire.AmendHosts
+	(*hostwire.HostsQuery)(nil), // 57: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 58: kestrel.wire.HostList
+	(*Episode)(nil),             // 59: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -6335,68 +6393,72 @@ var file_wire_cell_proto_depIdxs = []int32{
 	20, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
 	18, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	8,  // 20: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 21: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 22: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 23: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17, // 24: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,  // 25: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	36, // 26: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	23, // 27: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 28: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	24, // 29: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	35, // 30: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	35, // 31: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	24, // 32: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	2,  // 33: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	26, // 34: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	27, // 35: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	28, // 36: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	29, // 37: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	30, // 38: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	17, // 39: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,  // 40: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	35, // 41: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	32, // 42: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	24, // 43: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	33, // 44: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	34, // 45: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	36, // 46: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	3,  // 47: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	32, // 48: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 49: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	23, // 50: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	35, // 51: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	51, // 52: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	50, // 53: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	56, // 54: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	49, // 55: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	4,  // 56: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	43, // 57: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	38, // 58: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	37, // 59: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	39, // 60: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	9,  // 61: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 62: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 63: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	42, // 64: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	42, // 65: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	44, // 66: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 67: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	54, // 68: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	55, // 69: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 70: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 71: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	48, // 72: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 73: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	52, // 74: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 75: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 76: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	56, // 20: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	8,  // 21: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 22: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 23: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 24: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17, // 25: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,  // 26: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	36, // 27: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	23, // 28: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 29: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	24, // 30: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	35, // 31: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	35, // 32: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	24, // 33: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	2,  // 34: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	26, // 35: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	27, // 36: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	28, // 37: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	29, // 38: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	30, // 39: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	57, // 40: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	17, // 41: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,  // 42: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	35, // 43: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	32, // 44: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	24, // 45: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	33, // 46: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	34, // 47: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	36, // 48: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	58, // 49: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	3,  // 50: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	32, // 51: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 52: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	23, // 53: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	35, // 54: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	51, // 55: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	50, // 56: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	59, // 57: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	49, // 58: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	4,  // 59: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	43, // 60: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	38, // 61: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	37, // 62: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	39, // 63: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	58, // 64: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	9,  // 65: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 66: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 67: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	42, // 68: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	42, // 69: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	44, // 70: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 71: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	54, // 72: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	55, // 73: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 74: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 75: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	48, // 76: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 77: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	52, // 78: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 79: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 80: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -6420,6 +6482,7 @@ func file_wire_cell_proto_init() {
 		(*Operation_RaiseFences)(nil),
 		(*Operation_Answered)(nil),
 		(*Operation_CopyDrains)(nil),
+		(*Operation_AmendHosts)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}
@@ -6430,6 +6493,7 @@ func file_wire_cell_proto_init() {
 		(*Query_Watch)(nil),
 		(*Query_Stats)(nil),
 		(*Query_Export)(nil),
+		(*Query_Hosts)(nil),
 	}
 	file_wire_cell_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/hostwire"
 )
 
 // stamp is what a cell knows as a home's source. It names the attempt, by its floor, as well as the
@@ -89,6 +90,12 @@ func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePage
 		return nil, invalidf("the request names no page of a home")
 	}
 	page := &wire.ExportPage{After: request.Page.After, Next: request.Page.Next, Source: stamp(request.Source, home.Attempt), Restore: true}
+	if len(request.Page.Hosts) > 0 {
+		page.Hosts = &hostwire.HostList{}
+		if err := page.Hosts.UnmarshalVT(request.Page.Hosts); err != nil {
+			return nil, invalidf("the hosts of home %s cannot be read: %v", home.Name, err)
+		}
+	}
 	for _, r := range request.Page.Records {
 		page.Fence = max(page.Fence, r.Fence)
 		page.Records = append(page.Records, &wire.SavedRecord{

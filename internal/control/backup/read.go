@@ -199,7 +199,7 @@ func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []s
 	if err != nil {
 		return err
 	}
-	records, values := v.cursor(ctx), v.cursor(ctx)
+	records, values, hosts := v.cursor(ctx), v.cursor(ctx), v.cursor(ctx)
 	stats, err := lease.ReadHomes(records)
 	if err != nil {
 		return err
@@ -215,7 +215,7 @@ func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []s
 			continue
 		}
 		home := &kestrelv1.BackupHome{Name: name, Region: s.region(name), Revision: state.Revision}
-		if home.Records, err = r.copyHome(records, values, name); err != nil {
+		if home.Records, err = r.copyHome(records, values, hosts, name); err != nil {
 			return err
 		}
 		if home.Records != state.Records {
@@ -229,7 +229,7 @@ func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []s
 	return r.commit(copied)
 }
 
-func (r *reading) copyHome(records, values lease.Cursor, home string) (count uint64, err error) {
+func (r *reading) copyHome(records, values, hosts lease.Cursor, home string) (count uint64, err error) {
 	page, size, lots := &kestrelv1.BackupPage{Home: home}, 0, map[uint64]uint64{}
 	err = lease.ReadRecords(records, values, home, func(saved *wire.SavedRecord) error {
 		if size >= pageBytes {
@@ -252,6 +252,18 @@ func (r *reading) copyHome(records, values lease.Cursor, home string) (count uin
 	if err != nil {
 		return 0, err
 	}
+	list, err := lease.ReadHosts(hosts, home)
+	if err != nil {
+		return 0, err
+	}
+	if len(page.Records) > 0 && len(list) > 0 && size+len(list) > pageBytes {
+		page.Next = page.Records[len(page.Records)-1].Key
+		if err := r.sendPage(page); err != nil {
+			return 0, err
+		}
+		page = &kestrelv1.BackupPage{Home: home, After: page.Next}
+	}
+	page.Hosts = list
 	return count, r.sendPage(page)
 }
 

@@ -16,6 +16,7 @@ type home struct {
 	// bundles holds the records of each bundle in key order.
 	bundles map[string][]*record
 	events  fifo[event]
+	hosts   hostList
 	// dropped holds the keys of the last few events before those.
 	dropped fifo[string]
 	// frozenAt is when this replica learned that the home is frozen, if it is. The cell has extended none of its leases since.

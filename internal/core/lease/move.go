@@ -179,6 +179,7 @@ func (s *State) purge(h *home, most int) {
 	for _, entry := range s.voidedIn(h) {
 		s.takeVoided(nameOf(entry))
 	}
+	s.replaceHosts(h, nil)
 	s.events.forget(h)
 	h.Installed, h.lapsing = "", nil
 }
@@ -254,6 +255,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		h.Revision, h.Source = page.Revision, page.Source
 	}
 	if page.Next == "" {
+		s.replaceHosts(h, page.Hosts)
 		for _, moved := range page.Sessions {
 			s.welcome(h, moved)
 		}
@@ -332,9 +334,11 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 	if page.Next == "" && !h.serving() {
 		page.Cancelled, page.Voided = s.receipts.matching(cancelledIn(h)), s.voidedIn(h)
 		page.Sessions, page.Silent = s.movedSessions(h), s.silentClaimants(h)
+		page.Hosts = h.hosts.export(h.Name)
 		if len(page.Records) > 0 && page.SizeVT() > size+exportPageBytes/2 {
 			// So much needs a page of its own.
 			page.Next, page.Cancelled, page.Voided, page.Sessions, page.Silent = page.Records[len(page.Records)-1].Key, nil, nil, nil, nil
+			page.Hosts = nil
 		}
 	}
 	return &wire.Answer{Page: page, Home: h.HomeState}

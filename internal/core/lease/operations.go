@@ -72,6 +72,8 @@ func homeOf(operation *wire.Operation) (string, error) {
 		return limits.Home(kind.Release.GetKey())
 	case *wire.Operation_Revoke:
 		return limits.Home(kind.Revoke.GetKey())
+	case *wire.Operation_AmendHosts:
+		return kind.AmendHosts.GetHome(), nil
 	}
 	return operation.GetAttach().GetHome(), nil
 }
@@ -96,6 +98,8 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.detach(operation, kind.Detach)
 	case *wire.Operation_Drain:
 		return s.drain(SessionID(operation.Session), kind.Drain)
+	case *wire.Operation_AmendHosts:
+		return s.amendHosts(h, kind.AmendHosts)
 	case *wire.Operation_CopyDrains:
 		return s.copyDrains(kind.CopyDrains)
 	case *wire.Operation_RaiseFences:

@@ -58,6 +58,8 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 		answer, news = s.watch(kind.Watch, int(query.MaxBytes))
 	case *wire.Query_Stats:
 		answer = &wire.Answer{Stats: s.census(kind.Stats, s.stats())}
+	case *wire.Query_Hosts:
+		answer = s.queryHosts(kind.Hosts)
 	case *wire.Query_Export:
 		answer = s.export(kind.Export)
 	}

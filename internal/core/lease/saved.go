@@ -17,6 +17,7 @@ const (
 	cellKey       = "c"
 	episodePrefix = "e/"
 	homePrefix    = "h/"
+	hostsPrefix   = "i/"
 	noticePrefix  = "m/"
 	voidedPrefix  = "n/"
 	recordPrefix  = "r/"
@@ -183,7 +184,7 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		scan(cellKey, func(_ string, value []byte) error { return s.saved.UnmarshalVT(value) }),
 		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession), scan(episodePrefix, s.loadEpisode),
 		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts), scan(voidedPrefix, s.loadVoided),
-		scan(noticePrefix, s.loadNotice),
+		scan(noticePrefix, s.loadNotice), scan(hostsPrefix, s.loadHosts),
 	)
 	if err == nil && len(s.unsaved.records) > 0 {
 		err = scan(valuePrefix, s.loadSize)

@@ -12,12 +12,11 @@ import (
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/table"
-	"example.com/kestrel/internal/wire/searchwire"
 )
 
 func TestARetirementAtAStandInReachesTheHostsOwnSiteAndHidesNoLaterReturn(t *testing.T) {
 	// visit sends hosts that have just reported at home to retire at once, and brings them back as soon, to be cut off.
-	visit := func(r *rack, home, other *Site, sender uint64) (arrival *searchwire.Change) {
+	visit := func(r *rack, home, other *Site, sender uint64) {
 		r.tell(false)
 		home.Side, r.at = 1, other
 		r.retire()
@@ -26,13 +25,11 @@ func TestARetirementAtAStandInReachesTheHostsOwnSiteAndHidesNoLaterReturn(t *tes
 		}
 		r.tell(false)
 		r.at = nil
-		return home.kestrel().Changed()
 	}
 	crashAfterVisit := func(sender uint64) func(s *Sim, r *rack, home, other *Site) {
 		return func(s *Sim, r *rack, home, other *Site) {
-			saved, arrival := home.kestrel().Roll(), visit(r, home, other, sender)
-			s.Restart(home)
-			home.kestrel().Remember(saved, []*searchwire.Change{arrival})
+			visit(r, home, other, sender)
+			s.reboot(home, home.kestrel().Outbox())
 			home.Side = 0
 		}
 	}
@@ -41,7 +38,7 @@ func TestARetirementAtAStandInReachesTheHostsOwnSiteAndHidesNoLaterReturn(t *tes
 		flagged bool
 	}{
 		"their last word was their first there": {events: func(s *Sim, r *rack, home, other *Site) {
-			saved := home.kestrel().Roll()
+			saved := home.kestrel().Outbox()
 			s.Kill(home)
 			r.at = other
 			r.retire()
@@ -53,14 +50,14 @@ func TestARetirementAtAStandInReachesTheHostsOwnSiteAndHidesNoLaterReturn(t *tes
 			r.retire()
 		}},
 		"every node restarted": {events: func(s *Sim, r *rack, home, other *Site) {
-			saved := home.kestrel().Roll()
+			saved := home.kestrel().Outbox()
 			s.Kill(home)
 			r.at = other
 			s.Run(10 * time.Second)
 			r.retire()
 			s.Run(2 * time.Second)
 			for _, site := range s.Sites[1:] {
-				s.reboot(site, site.kestrel().Roll())
+				s.reboot(site, site.kestrel().Outbox())
 			}
 			s.reboot(home, saved)
 		}},
@@ -71,7 +68,7 @@ func TestARetirementAtAStandInReachesTheHostsOwnSiteAndHidesNoLaterReturn(t *tes
 		"they came back, and their node crashed":                   {flagged: true, events: crashAfterVisit(1)},
 		"they came back with a new sender, and their node crashed": {flagged: true, events: crashAfterVisit(2)},
 		"they came back, and their node got an old disk": {flagged: true, events: func(s *Sim, r *rack, home, other *Site) {
-			old := home.kestrel().Roll()
+			old := home.kestrel().Outbox()
 			s.Severed = func(from, to *Site) bool { return from == other && to == home }
 			visit(r, home, other, r.sender)
 			home.Side = 0
@@ -92,7 +89,7 @@ func TestARetirementAtAStandInReachesTheHostsOwnSiteAndHidesNoLaterReturn(t *tes
 				c.events(s, r, home, other)
 				s.Run(30 * time.Second)
 				require.Equal(t, c.flagged, len(s.await(t, "r0-s2", &kestrelv1.SearchRequest{}).Missing) > 0)
-				require.Empty(t, other.kestrel().Roll().Farewells)
+				require.Empty(t, other.kestrel().Outbox().Others)
 			})
 		}
 	}
@@ -134,9 +131,7 @@ func TestAStandInsOldBatchDoesNotExcuseHostsThatCameHomeJustBeforeARestart(t *te
 		r.at = home
 		r.tell(false)
 		r.at = nil
-		saved, arrival := home.kestrel().Roll(), home.kestrel().Changed()
-		s.Restart(home)
-		home.kestrel().Remember(saved, []*searchwire.Change{arrival})
+		s.reboot(home, home.kestrel().Outbox())
 		s.Run(30 * time.Second)
 		require.Equal(t, []string{"r0/r0-s0 LOST_HOSTS"}, missing(s.await(t, "r0-s2", &kestrelv1.SearchRequest{})), seed)
 	}
@@ -149,7 +144,7 @@ func TestAFarewellOutlastsACrashOfTheSiteThatHasJustHeededIt(t *testing.T) {
 		r := s.newRack("host", 5, home)
 		r.sender = 1
 		s.Run(20*time.Second + s.upTo(time.Second))
-		saved := home.kestrel().Roll()
+		saved := home.kestrel().Outbox()
 		r.at = s.Sites[4]
 		r.retire()
 		s.Run(s.upTo(2 * time.Second))

@@ -11,13 +11,23 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
 )
 
 func (s *Sim) forget(name string, unknown func(*topology.Site) bool) {
 	site, fleet := s.Site(name), s.Fleet.Edited(func(site *topology.Site) bool { return !unknown(site) })
-	s.step(site, func(now clock.Time) { site.Node.SetTopology(fleet, now) })
+	var formers []gossip.Former
+	for other := range s.Fleet.Sites() {
+		if unknown(&other) {
+			formers = append(formers, gossip.Former{Name: other.Name, Region: other.Region})
+		}
+	}
+	s.step(site, func(now clock.Time) {
+		site.kestrel().SetFormers(formers, now)
+		site.Node.SetTopology(fleet, now)
+	})
 }
 
 func TestANodeThatLacksARegionFlagsItsAnswers(t *testing.T) {
@@ -85,7 +95,7 @@ func TestTheHostsOfARetiredSiteAreAwaitedUntilTheyAreHeard(t *testing.T) {
 	}
 }
 
-func TestHostsAreAwaitedThoughEveryKeeperOfTheirRollIsRetiredToo(t *testing.T) {
+func TestHostsAreAwaitedThoughEveryMemberIsRetiredToo(t *testing.T) {
 	for _, together := range []bool{false, true} {
 		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 6)})
 		shard := groups.NewLayout(s.Fleet, "r0-s0").Own
@@ -111,14 +121,14 @@ func TestHostsAreAwaitedThoughEveryKeeperOfTheirRollIsRetiredToo(t *testing.T) {
 			require.NotEmpty(t, s.await(t, "r1-s0", &kestrelv1.SearchRequest{}).Missing)
 		}
 		for _, site := range s.Sites {
-			s.step(site, site.kestrel().ForgetSilent)
+			s.forgetSilent(site)
 		}
-		s.Run(5 * time.Second)
+		s.Run(7 * time.Second)
 		require.Empty(t, missing(s.await(t, "r1-s0", &kestrelv1.SearchRequest{})))
 	}
 }
 
-func TestANodeThatWasCutOffLeavesARetiredSiteToItsKeepers(t *testing.T) {
+func TestANodeThatWasCutOffInventsNoHostOfARetiredSite(t *testing.T) {
 	for late := range 6 {
 		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 6)})
 		dead := s.Sites[(late+1)%6]
@@ -149,20 +159,17 @@ func (s *Sim) retire(names ...string) {
 	}
 }
 
-func TestKeepersThatAreRetiredWhileUpLeaveOnlyTheirHostsAwaited(t *testing.T) {
+func TestMembersThatAreRetiredWhileUpLeaveOnlyTheirHostsAwaited(t *testing.T) {
 	for _, pause := range []time.Duration{0, 500 * time.Millisecond, 1200 * time.Millisecond} {
 		for _, hosted := range []bool{false, true} {
 			s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 5)})
-			keepers := groups.NewLayout(s.Fleet, "r0-s0").Own.Groups[0].Usual()
+			members := groups.NewLayout(s.Fleet, "r0-s0").Own.Groups[0].Usual()
 			r := s.newRack("host", 5, s.Site("r1-s1"))
 			if hosted {
-				r.at = s.Site(keepers[0])
+				r.at = s.Site(members[0])
 			}
 			s.Run(40 * time.Second)
-			for i, name := range keepers {
-				for _, leaving := range keepers[i:] {
-					s.step(s.Site(leaving), s.Site(leaving).kestrel().Leaving)
-				}
+			for _, name := range members {
 				s.Run(50 * time.Millisecond)
 				s.retire(name)
 				s.Run(pause)
@@ -176,7 +183,7 @@ func TestKeepersThatAreRetiredWhileUpLeaveOnlyTheirHostsAwaited(t *testing.T) {
 	}
 }
 
-func TestACutOffSitesHostsAreAwaitedThoughItsRollHasHadNewKeepers(t *testing.T) {
+func TestACutOffSitesHostsAreAwaitedThoughAnotherSiteWasRetiredFirst(t *testing.T) {
 	for cut := range 5 {
 		for retired := range 5 {
 			if cut == retired {
@@ -187,7 +194,6 @@ func TestACutOffSitesHostsAreAwaitedThoughItsRollHasHadNewKeepers(t *testing.T) 
 			s.Run(40 * time.Second)
 			s.Sites[5+cut].Side = 1
 			s.Run(5 * time.Second)
-			s.step(s.Sites[5+retired], s.Sites[5+retired].kestrel().Leaving)
 			s.Run(50 * time.Millisecond)
 			s.retire(s.Sites[5+retired].Name)
 			s.Run(45 * time.Second)

@@ -78,7 +78,7 @@ func TestASiteWhoseHostsAllFallSilentIsFlaggedUntilTheyAreDeclaredGone(t *testin
 	}
 	s.Run(10 * time.Minute)
 	require.Equal(t, []string{"r0/r0-s1 LOST_HOSTS"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
-	s.step(s.Site("r0-s1"), s.Site("r0-s1").Node.(*KestrelNode).ForgetSilent)
+	s.forgetSilent(s.Site("r0-s1"))
 	s.Run(2 * time.Second)
 	require.Empty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)
 }
@@ -124,7 +124,7 @@ func TestTheRosterCanChange(t *testing.T) {
 		for _, site := range s.Sites {
 			s.step(site, func(now clock.Time) {
 				site.Node.SetTopology(c.fleet, now)
-				site.kestrel().ForgetSilent(now)
+				must(site.kestrel().ForgetSilent(now))
 			})
 		}
 		s.Run(c.wait)

@@ -55,6 +55,8 @@ type Config struct {
 	Start func(Boot) Node
 	// SkipLastCut plants a bug: askers trust the ages and flags as of when the node answered.
 	SkipLastCut bool
+	// TamperErrand, if set, changes each call to a cell, to plant a bug.
+	TamperErrand func(*Sim, *gossip.Errand)
 }
 
 // Sim is a run. Its exported fields may be changed between calls of [Sim.Run].
@@ -72,6 +74,10 @@ type Sim struct {
 	random *rand.Rand
 	byName map[string]*Site
 	trace  *xxhash.Digest
+	cells  map[string]*cell
+	// Errands counts the calls that cells have been sent, and CellsDown has the regions whose cells lack a majority.
+	Errands   int
+	CellsDown map[string]bool
 }
 
 // Site is a node and the one client process that runs its hosts and its askers.
@@ -123,6 +129,7 @@ func New(config Config) *Sim {
 		s.Sites, s.World.Sites = append(s.Sites, site), append(s.World.Sites, site.Site)
 		s.byName[site.Name] = site
 	}
+	s.foundCells()
 	for _, site := range s.Sites {
 		s.Restart(site)
 		if site.index < s.Hosts {
@@ -176,6 +183,7 @@ func (s *Sim) step(site *Site, act func(now clock.Time)) {
 	}
 	now := s.read(&site.server)
 	act(now)
+	s.runErrands(site)
 	if due := node.Due(); due < site.wakeAt {
 		site.wakeAt = due
 		s.after(time.Duration(float64(max(due.Sub(now), 0))/site.server.rate)+time.Microsecond+s.lag(), &site.server, func() {

@@ -152,12 +152,17 @@ func TestARetiredSiteRefusesReports(t *testing.T) {
 }
 
 func TestOnlyAnOperatorDeclaresHostsGone(t *testing.T) {
-	s, ctx := start(t)
+	s, ctx := newService(t), auth.With(t.Context(), auth.Anyone)
+	s.FirstRun()
+	serve(t, s)
 	request := &kestrelv1.ReportRequest{ForgetSilent: true}
 	_, err := s.Report(auth.With(ctx, auth.Identity{Role: auth.RoleAgent, Name: "h0"}), request)
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 	_, err = s.Report(ctx, request)
 	require.NoError(t, err)
+	unread, _ := start(t)
+	_, err = unread.Report(ctx, request)
+	require.ErrorContains(t, err, "has yet to read")
 }
 
 func TestCallersWithoutCertificatesShareTheRateByConnection(t *testing.T) {

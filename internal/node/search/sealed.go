@@ -12,14 +12,12 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// The roll and its changes are saved as frames: frameStart, the length of a message, the checksum of those two,
+// Files are saved as frames: frameStart, the length of a message, the checksum of those two,
 // the message, and its checksum. The length has its own so that a damaged one does not pass for a torn end.
 const (
 	frameStart  = 0xf5
 	sumBytes    = 4
 	headerBytes = 1 + 4 + sumBytes
-	// bareStarts begin the files of builds before 0.5.0's release, which have no frames.
-	bareStarts = "\x0a\x12\x22"
 )
 
 var (
@@ -48,9 +46,10 @@ func readSealed(path string, into interface{ UnmarshalVT([]byte) error }) error 
 	if err != nil {
 		return err
 	}
-	if len(content) < headerBytes || !bytes.ContainsAny(content[:1], bareStarts) {
-		content, err = unseal(content)
+	if len(content) == 0 {
+		return fmt.Errorf("%s: %w", path, errTorn)
 	}
+	content, err = unseal(content)
 	if err = cmp.Or(into.UnmarshalVT(content), err); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

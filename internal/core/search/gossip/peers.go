@@ -24,7 +24,6 @@ type peer struct {
 	changedRun clock.Time
 	// doubtedUntil is set by an answer which shows that the peer itself reaches little.
 	doubtedUntil clock.Time
-	bequest      bequest
 }
 
 func (n *Node) peer(name string) *peer {

@@ -60,7 +60,8 @@ func (n *Node) onOffer(at arrival, offer *searchwire.Offer) {
 		n.porters = append(n.porters, p)
 	}
 	b := decodeBatch(offer.Batch, at.base)
-	b.partial = b.partial || n.doubled(b.site)
+	// A site that has not heard of a retirement does not know if it is the heir.
+	b.partial = b.partial || n.doubled(b.site) || !at.agrees
 	if i := slices.IndexFunc(p.waiting, func(held numbered) bool { return held.site == b.site }); i >= 0 {
 		if p.waiting[i].made >= b.made {
 			return
@@ -125,12 +126,8 @@ func (n *Node) deliver(p *porter, group *groups.Group) {
 	for _, b := range p.waiting {
 		if b.number > f.sent && bytes < maxBatchBytes {
 			coded := b.encode(n.now, b.parts[group.Index:group.Index+1])
-			// Every group hears of every site, so one is enough to keep the rolls.
-			if group.Index != 0 {
-				coded.Roll = nil
-			}
 			delivery.Batches = append(delivery.Batches, coded)
-			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])+coded.Roll.SizeVT()
+			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])
 		}
 	}
 	// If no receipt comes, another member is sent them all.

@@ -5,7 +5,7 @@ import (
 
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
-	"example.com/kestrel/internal/wire/searchwire"
+	"example.com/kestrel/internal/wire/hostwire"
 )
 
 // maxRetirements bounds those that a site remembers. One that it does not can be undone, which flags the site.
@@ -18,21 +18,13 @@ func (o Order) sameSender(other Order) bool { return o.Sender != 0 && o.Sender =
 
 func (o Order) before(other Order) bool { return o.sameSender(other) && o.Serial < other.Serial }
 
-func decodeOrder(coded *searchwire.Order) Order { return Order{coded.GetSender(), coded.GetSerial()} }
+func orderOf(listing *hostwire.Listing) Order { return Order{listing.GetSender(), listing.GetSerial()} }
 
-func (o Order) encode() *searchwire.Order {
-	return &searchwire.Order{Sender: o.Sender, Serial: o.Serial}
-}
-
-// retirement keeps an old copy of the roll, or a call that was held up, from bringing a host back.
+// retirement keeps a call that was held up from bringing a host back.
 type retirement struct {
-	// stamp is zero if the host only retired elsewhere, which says nothing against a copy.
-	stamp stamp
 	order Order
-	// born is when the last report was made, or Never, and noted when the host left the roll.
+	// born is when the last report was made, or Never, and noted when the host retired.
 	born, noted clock.Time
-	// savedBy is when the disk and the members should have a roll without the host.
-	savedBy clock.Time
 }
 
 // heed takes what a report says of those to come. Its Born is Never if it has no date. A host that is new
@@ -59,8 +51,12 @@ func (s *site) heed(report *Report, since, now clock.Time) {
 			s.partialUntil = now.Add(handover.Covered)
 		}
 		s.retire(h, report.Order, report.Born, now)
-		s.farewells.keep(report.OtherSites, hash, report.Order)
-		s.changed.retired = append(s.changed.retired, hash)
+		for _, site := range report.OtherSites {
+			s.inventory.strike(site, hash, 0, report.Order)
+		}
+		if v := &s.inventory; v.own.pending[hash] != nil || len(report.OtherSites) > 0 {
+			v.outbox.needed = v.outbox.version
+		}
 	default:
 		if report.Born == clock.Never && (h != nil || !report.onlyAnnounces()) {
 			since = clock.Never
@@ -84,24 +80,21 @@ func (r retirement) overtook(report *Report) bool {
 	return report.Born != clock.Never && report.Born < r.born
 }
 
-func (s *site) remove(h *host) stamp {
-	h.expectedUntil = clock.Never
-	delete(s.absent, h.hash)
-	return s.change()
+// retire ends the wait for a host, and takes it off the site's list.
+func (s *site) retire(h *host, order Order, born, now clock.Time) {
+	s.forget(h, order, born, now)
+	s.inventory.unlist(h.hash, order)
 }
 
-// dismiss takes a host off the roll, and off the copies that the site has yet to see.
-func (s *site) dismiss(h *host, now clock.Time) { s.retire(h, Order{}, clock.Never, now) }
-
-// retire dismisses a host at its own word.
-func (s *site) retire(h *host, order Order, born, now clock.Time) {
-	r := retirement{stamp: s.remove(h), order: order, born: born, noted: now, savedBy: now.Add(savingTime)}
+func (s *site) forget(h *host, order Order, born, now clock.Time) {
+	h.expectedUntil, h.sightings = clock.Never, nil
+	delete(s.absent, h.hash)
 	if _, known := s.retired[h.hash]; known || len(s.retired) < maxRetirements {
-		s.retired[h.hash] = r
+		s.retired[h.hash] = retirement{order: order, born: born, noted: now}
 	}
 }
 
-// overtake keeps a sender's earlier calls, which may yet arrive, from bringing a host that is not on the roll.
+// overtake keeps a sender's earlier calls, which may yet arrive, from bringing a host that the site does not await.
 func (s *site) overtake(hash uint64, order Order, now clock.Time) {
 	r, known := s.retired[hash]
 	if !known {
@@ -114,7 +107,5 @@ func (s *site) overtake(hash uint64, order Order, now clock.Time) {
 }
 
 func (s *site) forgetRetirements(now clock.Time) {
-	if s.recallUntil == clock.Never {
-		maps.DeleteFunc(s.retired, func(_ uint64, r retirement) bool { return now.Sub(r.noted) > retirementMemory })
-	}
+	maps.DeleteFunc(s.retired, func(_ uint64, r retirement) bool { return now.Sub(r.noted) > retirementMemory })
 }

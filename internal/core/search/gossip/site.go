@@ -10,7 +10,6 @@ import (
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
-	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // MaxSiteHosts bounds the hosts of one site. Past it new hosts are refused and the site is partial.
@@ -51,11 +50,12 @@ type host struct {
 	// spoke is when the host last did, and heard the same but for the node's pauses since.
 	spoke, heard clock.Time
 	order        Order
-	// arrival is the stamp of its last arrival, and arrived the time.
-	arrival stamp
+	// arrived is when it last came from elsewhere or after a silence, and change the version of the outbox that says so.
 	arrived clock.Time
-	// hearsay says that only a member has told of the host, which is absent, so it may not be on disk.
-	hearsay bool
+	change  uint64
+	// unsought says that it has not been looked for on other lists since, and roams that it may be on that of any site.
+	unsought, roams bool
+	sightings       []sighting
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
@@ -65,31 +65,18 @@ type site struct {
 	hosts []*host
 	byID  map[string]*host
 	// absent has the hosts that have been silent for SilenceLimit or since a restart, by their hashes.
-	absent  map[uint64]*host
-	retired map[uint64]retirement
-	seek    seek
-	// farewells are for other sites.
-	farewells farewells
-	// orphaned has the rolls of sites that have left, until a keeper answers or they are due.
-	orphaned []orphanedRoll
-	// bequeathed is the roll's stamp when the site last sent its bequest, and bequeathedAt the time.
-	bequeathed   stamp
-	bequeathedAt clock.Time
-	// history is the roll's, and saved the roll as it goes to disk. changed has the hosts of the last call.
-	history history
-	saved   *searchwire.Roll
-	changed changes
+	absent    map[uint64]*host
+	retired   map[uint64]retirement
+	inventory inventory
 	// names says when each name without groups was last reported.
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
 	// started is when the node did, but for its pauses since.
 	started clock.Time
-	// A restarted site is partial until recallUntil. reminders has the keepers of its roll that have answered this run.
-	recallUntil clock.Time
-	reminders   []string
-	// blank says that the roll was begun on an empty disk, and that no recall has ended since.
-	firstRun, blank bool
+	// Until settledAt a restarted site gives hosts that it has never listed the time to come.
+	settledAt clock.Time
+	firstRun  bool
 
 	// last is the newest of so many batches, and heard counts the hosts that have reported since.
 	last      *batch
@@ -104,11 +91,11 @@ type site struct {
 	vacant, seen bool
 }
 
-func newSite(run clock.Epoch, now clock.Time, random *rand.Rand) site {
+func newSite(self string, now clock.Time, random *rand.Rand) site {
 	return site{
 		byID: map[string]*host{}, absent: map[uint64]*host{}, retired: map[uint64]retirement{},
-		history: history{{run: run}}, names: map[table.Entry]clock.Time{}, farewells: farewells{unheeded: map[addressee]Order{}},
-		started: now, partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit), blank: true,
+		inventory: newInventory(self), names: map[table.Entry]clock.Time{},
+		started: now, partialUntil: now.Add(handover.Covered), settledAt: now.Add(SilenceLimit),
 		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
@@ -126,9 +113,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	n.begin(now)
 	defer n.end()
 	s, now := &n.site, n.now
-	if s.changed = (changes{}); len(reports) > 0 {
-		s.changed.call = reports[0].Call
-	}
+	s.inventory.outbox.needed = 0
 	if err := n.checkNumbers(reports); err != nil {
 		return err
 	}
@@ -149,7 +134,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	}
 	// A host whose reports cannot be dated may have been making them for any length of time.
 	since := now
-	if epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never {
+	if epoch != 0 || now < max(s.partialUntil, s.settledAt) || s.inventory.own.listed == nil {
 		since = clock.Never
 	}
 	fresh := make([]Report, 0, len(reports))
@@ -206,8 +191,8 @@ func (s *site) host(id string, since clock.Time) *host {
 // discount takes a time in which the node did not run out of every host's silence.
 func (s *site) discount(pause time.Duration) {
 	s.started = s.started.Add(pause)
-	if s.recallUntil != clock.Never {
-		s.recallUntil = s.recallUntil.Add(pause)
+	if s.settledAt != clock.Never {
+		s.settledAt = s.settledAt.Add(pause)
 	}
 	for _, h := range s.hosts {
 		if h.expected() {

@@ -156,9 +156,9 @@ func (n *Node) suspectSplit() {
 }
 
 // warnOfSplit is for a member that has a new batch. Only members are sent heartbeats, so only they can miss them.
-func (n *Node) warnOfSplit(b *batch) {
+func (n *Node) warnOfSplit(m *member, b *batch) {
 	w := &n.witness
-	if b.roll == nil || n.now.Sub(w.heard) <= heartbeatGap {
+	if m.group.Index != 0 || n.now.Sub(w.heard) <= heartbeatGap {
 		return
 	}
 	n.suspectSplit()

@@ -65,10 +65,14 @@ func (r *rack) nextCall() (call gossip.Call) {
 	return call
 }
 
-// reboot restarts a node with the roll that a disk holds.
-func (s *Sim) reboot(site *Site, saved *searchwire.Roll) {
+// reboot restarts a node with the outbox that a disk holds.
+func (s *Sim) reboot(site *Site, saved *searchwire.Outbox) {
 	s.Restart(site)
-	site.kestrel().Remember(saved, nil)
+	site.kestrel().Remember(saved)
+}
+
+func (s *Sim) forgetSilent(site *Site) {
+	s.step(site, func(now clock.Time) { must(site.kestrel().ForgetSilent(now)) })
 }
 
 func (r *rack) retire() {
@@ -87,7 +91,7 @@ func TestAHostThatIsCutOffAloneFlagsAnswersForAsLongAsThatLasts(t *testing.T) {
 		"it returns":           func(r *rack, home, _ *Site) { r.at = home },
 		"it returns next door": func(r *rack, _, other *Site) { r.at = other },
 		"it retires":           func(r *rack, home, _ *Site) { r.at = home; r.retire() },
-		"it is declared gone":  func(r *rack, home, _ *Site) { r.step(home, home.kestrel().ForgetSilent) },
+		"it is declared gone":  func(r *rack, home, _ *Site) { r.forgetSilent(home) },
 	} {
 		for _, restartAfter := range []time.Duration{0, 10 * time.Second, 6 * time.Minute} {
 			t.Run(fmt.Sprint(name, " ", restartAfter), func(t *testing.T) {
@@ -168,8 +172,7 @@ func TestHostsThatMoveToAnotherRegionWithoutAWordStopFlaggingTheirSite(t *testin
 	}
 }
 
-// This is a known issue: no member of their own shard ever hears of them, and their reporter does not name their site.
-func TestHostsThatRetireInAnotherShardWhileTheirNodeIsDownAreStillAwaited(t *testing.T) {
+func TestHostsThatRetireInAnotherShardWhileTheirNodeIsDownAreNotAwaited(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 3)})
 	r := s.newRack("host", 5, s.Sites[0])
 	s.Run(10 * time.Second)
@@ -179,7 +182,7 @@ func TestHostsThatRetireInAnotherShardWhileTheirNodeIsDownAreStillAwaited(t *tes
 	r.retire()
 	s.Restart(s.Sites[0])
 	s.Run(time.Minute)
-	require.Equal(t, []string{"r0/r0-s0 LOST_HOSTS"}, missing(s.await(t, "r0-s1", &kestrelv1.SearchRequest{})))
+	require.Empty(t, missing(s.await(t, "r0-s1", &kestrelv1.SearchRequest{})))
 }
 
 func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
@@ -211,7 +214,7 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 			home.Side = 1
 			r.retire()
 			s.Run(10 * time.Second)
-			s.reboot(home, home.kestrel().Roll())
+			s.reboot(home, home.kestrel().Outbox())
 			home.Side = 0
 		}},
 		"they retired elsewhere while it was cut off": {events: func(s *Sim, r *rack, home, other *Site) {
@@ -225,7 +228,7 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 			home.Side = 1
 			s.newRack("guest", 1, home)
 			s.Run(3 * time.Second)
-			saved := home.kestrel().Roll()
+			saved := home.kestrel().Outbox()
 			s.Kill(home)
 			r.at = other
 			s.Run(6 * time.Second)
@@ -235,7 +238,7 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 			home.Side = 0
 		}},
 		"they retired, and it came back with an old disk": {events: func(s *Sim, r *rack, home, _ *Site) {
-			old := home.kestrel().Roll()
+			old := home.kestrel().Outbox()
 			r.retire()
 			s.Run(5 * time.Second)
 			s.reboot(home, old)
@@ -246,7 +249,7 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 			home.Side, r.at = 1, home
 			s.Run(10 * time.Second)
 			r.at = nil
-			s.reboot(home, home.kestrel().Roll())
+			s.reboot(home, home.kestrel().Outbox())
 			home.Side = 0
 		}},
 		"they came back from elsewhere while it was cut off, were cut, and it restarted": {flagged: true, events: func(s *Sim, r *rack, home, other *Site) {
@@ -257,20 +260,20 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 			s.Run(3 * time.Second)
 			r.at = nil
 			s.Run(5 * time.Second)
-			s.reboot(home, home.kestrel().Roll())
+			s.reboot(home, home.kestrel().Outbox())
 			home.Side = 0
 		}},
 		"they were cut, and it ran long out of reach on an old disk": {flagged: true, events: func(s *Sim, r *rack, home, _ *Site) {
 			r.retire()
 			s.Run(5 * time.Second)
-			old := home.kestrel().Roll()
+			old := home.kestrel().Outbox()
 			r.at = home
 			s.Run(5 * time.Second)
 			home.Side, r.at = 1, nil
 			s.reboot(home, old)
 			s.newRack("guest", 50, home)
 			s.Run(20 * time.Second)
-			s.reboot(home, home.kestrel().Roll())
+			s.reboot(home, home.kestrel().Outbox())
 			home.Side = 0
 		}},
 		"they were cut just after they moved": {flagged: true, events: func(s *Sim, r *rack, _, other *Site) {
@@ -319,8 +322,9 @@ func TestHostsThatRetireAsSoonAsTheyAreFoundAtTheirStandInAreNotAwaited(t *testi
 		home, other := s.Sites[0], s.Sites[1]
 		s.Run(s.upTo(time.Second))
 		r := s.newRack("host", 5, home)
+		r.sender = 1
 		s.Run(10*time.Second + s.upTo(time.Second))
-		saved := home.kestrel().Roll()
+		saved := home.kestrel().Outbox()
 		s.Kill(home)
 		r.at = other
 		found := false
@@ -335,7 +339,7 @@ func TestHostsThatRetireAsSoonAsTheyAreFoundAtTheirStandInAreNotAwaited(t *testi
 	}
 }
 
-func TestANodeWithANewDiskIsFlaggedUntilItReachesAMember(t *testing.T) {
+func TestANodeWithANewDiskIsFlaggedUntilItReachesItsCell(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 7)})
 	members := s.Sites[0].kestrel().Layout().Own.Groups[0].Usual()
 	others := slices.DeleteFunc(slices.Clone(s.Sites), func(site *Site) bool { return slices.Contains(members, site.Name) })

@@ -9,6 +9,8 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // cutRack has some hosts report to a site that has no role, and then cuts them off.
@@ -31,9 +33,8 @@ func cutRack(t *testing.T) (s *Sim, home *Site, members []*Site, flags func() []
 	}
 }
 
-func TestANodeWithANewDiskLearnsItsHostsFromMembersThatItsPorterCannotReach(t *testing.T) {
-	s, home, members, _ := cutRack(t)
-	// The porter must have dropped the last batch, or it would give that to a stand-in.
+func TestANodeWithANewDiskLearnsItsHostsThoughItsPorterReachesNoMember(t *testing.T) {
+	s, home, members, flags := cutRack(t)
 	s.Kill(home)
 	s.Run(6 * time.Second)
 	s.Severed = func(from, to *Site) bool {
@@ -41,24 +42,24 @@ func TestANodeWithANewDiskLearnsItsHostsFromMembersThatItsPorterCannotReach(t *t
 	}
 	s.Run(3 * time.Second)
 	s.Restart(home)
-	s.Run(40 * time.Second)
-	require.Len(t, home.kestrel().Roll().Missing, 5)
+	require.Contains(t, flags(), "r0/"+home.Name+" LOST_HOSTS")
 }
 
-func TestANodeWithANewDiskIsFlaggedUntilEveryMemberHasAnswered(t *testing.T) {
+func TestANodeWithANewDiskIsFlaggedUntilItHasReadItsList(t *testing.T) {
 	s, home, members, flags := cutRack(t)
 	split(1, []*Site{home, members[0]})
 	s.Restart(members[0])
 	s.Restart(home)
-	require.Equal(t, []string{"r0/" + home.Name + " PARTIAL"}, flags(), "the one that it reaches has restarted too")
-	s.reboot(home, home.kestrel().Roll())
-	require.Equal(t, []string{"r0/" + home.Name + " PARTIAL"}, flags(), "the roll that it has saved since is no better")
+	require.Equal(t, []string{"r0/" + home.Name + " PARTIAL"}, flags(), "it reaches no cell")
+	s.reboot(home, home.kestrel().Outbox())
+	require.Equal(t, []string{"r0/" + home.Name + " PARTIAL"}, flags(), "what it has saved since is no better")
+	s.step(home, func(now clock.Time) { require.ErrorIs(t, home.kestrel().ForgetSilent(now), gossip.ErrUnread) })
 	split(0, s.Sites)
 	require.Equal(t, []string{"r0/" + home.Name + " LOST_HOSTS"}, flags())
 
-	s.step(home, home.kestrel().ForgetSilent)
+	s.forgetSilent(home)
 	require.Empty(t, flags())
 	s.Kill(members[1])
-	s.reboot(home, home.kestrel().Roll())
-	require.Empty(t, flags(), "a node that has its roll needs only one member")
+	s.reboot(home, home.kestrel().Outbox())
+	require.Empty(t, flags(), "it needs no member")
 }

@@ -1,0 +1,41 @@
+# What no search can know
+
+Four known issues were said to be beyond any design. A model-made review gave arguments, which are checked here. [The manual](../docs/search.md#what-search-assumes) states what follows.
+
+## A dead host and one that is cut off: the argument holds
+
+Take a run in which a host is cut off at some moment and goes on making reports, and one in which it dies then. Every node receives the same in both, for any length of time.
+Promise 4 demands a flag in the first, so the second has it too. A timeout ends the flag in both. So does the end of a connection, [which a proxy can cause](bug-proxy-hides-cut-hosts.md).
+Only word from outside tells them apart: the host's own, or an operator's. `TestADeadHostFlagsOnlyAnswersThatItCouldHaveChanged` shows the least that must be flagged.
+
+## A dead site and one that is cut off and takes new hosts: it holds
+
+A site is silent, and an operator retires it. In one run its node is dead and its hosts have retired elsewhere. In the other it runs behind a cut, and has taken a host that nobody else has ever heard of.
+The fleet receives the same in both. Either every retirement of a silent site leaves a flag until an operator ends it, which `search/retired-site-revives-retired-hosts` forbids, or that host is not awaited.
+The flag would also say nothing that the operator did not know when retiring the site. So a reply now says whether its hosts are `enrolled`, and from then on no retirement forgets them.
+`TestHostsThatJoinACutOffSiteAreAwaitedAfterItsRetirementIfTheyWereToldSo` shows both sides.
+
+## Machines that all freeze with every clock: it holds, with a gap
+
+The review's argument: take the machines whose messages reach a caller during a query. Freeze them all just before it, with the caller and every clock, and delay all other messages.
+Each reads what it would have read, so the answer is the same, and old.
+
+The last step fails for one kind of design. If a query sent a nonce to the hosts, and returned only reports that echo it, a freeze *before* the query would do no harm. So the claim has two parts:
+
+1. **A freeze during the call defeats every design.** Let it begin after the last report is made. The caller hands over the same answer, as much later as one likes.
+2. **A freeze before the call defeats every design that returns a report made before the call.** The review's argument shows this.
+
+What would waiting cost? The nonce must reach each site, go out in a reply to one report, and come back in the next and then in a batch: about 1 to 3 s, against 2 ms inside a region. That is an estimate; nothing was built.
+It would be needed whenever some region does not reply, since that may be the only one that did not freeze. So every query would wait throughout a region's loss and on both sides of any split,
+which is when tools look for room. `search/old-tool-waits-long-into-split` and `TestACallerWaitsOnlyAtTheStartOfASplit` forbid that. And by the first part the promise would still need the assumption.
+
+So these stay, as tests of the assumption's edge:
+
+| Frozen, and reaching no other region | Answers | Test |
+|---|---|---|
+| A minority of the regions | Old reports, flagged | `TestASideOfALongSplitThatFreezesWholeStillGivesOldReports` |
+| A majority | Old reports, not flagged. Flagging them would flag every answer while any region is dark | `TestAMajorityOfRegionsThatFreezesAndReachesNoOtherStillGivesOldReports` |
+
+## Witnesses whose uptime matches a frozen clock: it does not hold
+
+They can see that two counts of time have met. That is [fixed](bug-uptime-matches-frozen-clock.md).
