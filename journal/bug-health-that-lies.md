@@ -4,7 +4,7 @@
 |---|---|---|
 | `platform/health-watch-never-changes` | gRPC's health library stores a state, and only `Check` set it. `Watch` and `List` repeated the last one, so a cut-off node said SERVING for good | The node stores none. Each call evaluates readiness, and a watch does so each second |
 | `adoption/full-cluster-says-healthy` | A shortage of memory or disk was a warning that did not count towards the verdict | It degrades status |
-| `fleet/closing-jobs-degrade-status` | The records of an ended session counted as orphans from its close until the next entry dealt them. Six jobs a second failed 10 to 23 of 46 checks | A record waits only once a deal has passed it over |
+| `fleet/closing-jobs-degrade-status` | The records of an ended session counted as orphans from its close until the next entry dealt them. On 0.5.0 it failed 69 of 260 checks, and now 0 of 373 | A record waits only once a deal has passed it over |
 
 **Watchers share one evaluation**, of at most half a second ago, because readiness pings the home's cell. A timer for the whole node would be simpler, but would ping from 3,000 idle sites.
 

@@ -3,7 +3,8 @@
 **Problem.** Go's monotonic clock, Python's `time.monotonic` and the guard's `CLOCK_MONOTONIC` all stand still while a machine is suspended. On waking, a controller believed for what was left of its TTL,
 up to 10 s, though another had owned the record for hours. Its writes to Kestrel were fenced, but nothing else that it did. The promises listed this as an exception.
 
-`fleet/suspended-controller-believes` makes `CLOCK_BOOTTIME` leap under a running `hold`, which is the trace that a suspend leaves. No real machine was suspended, and macOS was only compiled.
+`fleet/suspended-controller-believes` makes `CLOCK_BOOTTIME` leap under a running `hold`, which is the trace that a suspend leaves. On 0.5.0 the program ran on, with no doubt, for the whole 2 s that it watches.
+Now the program's last step is within 10 ms, and the doubt comes after 0.18 s (one run each). No real machine was suspended, and macOS was only compiled.
 
 | Clock for a lease | One reading | Verdict |
 |---|---|---|
