@@ -43,11 +43,15 @@ type RenewalMessage struct {
 	Ack *DigestAck `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
 	// From a region's first relay to the others: it has just sent its digests.
 	Beat bool `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
-	// In a relay's answer: no cell's majority has answered its last digests, or some cell's just has.
+	// In a relay's answer: half of its cells have left its last digests unanswered, or more than half answer.
 	Stranded bool `protobuf:"varint,13,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	Served   bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
 	// Most of the relay's cells are short of processor time, so another relay would do no better.
-	Starved       bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
+	// With renewals, or alone as a probe: the sender's clock. The answer repeats it, plus any wait for the beat.
+	StampUs uint64 `protobuf:"varint,15,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	// In an answer that no renewal asked for: a cell has ended a silence, and leases may not last until the next beat.
+	Urgent        bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +184,20 @@ func (x *RenewalMessage) GetStarved() bool {
 	return false
 }
 
+func (x *RenewalMessage) GetStampUs() uint64 {
+	if x != nil {
+		return x.StampUs
+	}
+	return 0
+}
+
+func (x *RenewalMessage) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 // Renewal renews a session with some cells of one block, which is a run of consecutive cell IDs.
 type Renewal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -194,8 +212,8 @@ type Renewal struct {
 	Slow uint64 `protobuf:"varint,11,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The hash of the session's standings in the cells, as the site knows them.
 	Known uint64 `protobuf:"fixed64,8,opt,name=known,proto3" json:"known,omitempty"`
-	// A confirmation is late, so the renewal takes a second way, and waits for no beat.
-	Late          bool `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`
+	// The sender is looking for a relay that is not stranded, so each cell's first answer is passed on at once.
+	Searching     bool `protobuf:"varint,10,opt,name=searching,proto3" json:"searching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,9 +297,9 @@ func (x *Renewal) GetKnown() uint64 {
 	return 0
 }
 
-func (x *Renewal) GetLate() bool {
+func (x *Renewal) GetSearching() bool {
 	if x != nil {
-		return x.Late
+		return x.Searching
 	}
 	return false
 }
@@ -605,7 +623,9 @@ type RollCall struct {
 	Age   uint64 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
 	Codes []byte `protobuf:"bytes,3,opt,name=codes,proto3" json:"codes,omitempty"`
 	// Set unless the voter has lately shown that it has the roll.
-	Roll          *Roll `protobuf:"bytes,4,opt,name=roll,proto3" json:"roll,omitempty"`
+	Roll *Roll `protobuf:"bytes,4,opt,name=roll,proto3" json:"roll,omitempty"`
+	// One bit for each session whose renewal is unproven and only slow. Trailing zeros are left out.
+	Slow          []byte `protobuf:"bytes,5,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +684,13 @@ func (x *RollCall) GetCodes() []byte {
 func (x *RollCall) GetRoll() *Roll {
 	if x != nil {
 		return x.Roll
+	}
+	return nil
+}
+
+func (x *RollCall) GetSlow() []byte {
+	if x != nil {
+		return x.Slow
 	}
 	return nil
 }
@@ -1101,7 +1128,7 @@ var File_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/liveness.proto\x12\fkestrel.wire\"\x8c\x04\n" +
+	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xbf\x04\n" +
 	"\x0eRenewalMessage\x121\n" +
 	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x12\x18\n" +
 	"\acollect\x18\v \x01(\bR\acollect\x120\n" +
@@ -1118,7 +1145,9 @@ const file_wire_liveness_proto_rawDesc = "" +
 	" \x01(\bR\x04beat\x12\x1a\n" +
 	"\bstranded\x18\r \x01(\bR\bstranded\x12\x16\n" +
 	"\x06served\x18\x0e \x01(\bR\x06served\x12\x18\n" +
-	"\astarved\x18F \x01(\bR\astarvedJ\x04\b\b\x10\t\"\xd7\x01\n" +
+	"\astarved\x18F \x01(\bR\astarved\x12\x19\n" +
+	"\bstamp_us\x18\x0f \x01(\x04R\astampUs\x12\x16\n" +
+	"\x06urgent\x18\x10 \x01(\bR\x06urgentJ\x04\b\b\x10\t\"\xe1\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1126,9 +1155,9 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\x05cells\x18\x06 \x01(\x04R\x05cells\x12\x1a\n" +
 	"\bunproven\x18\a \x01(\x04R\bunproven\x12\x12\n" +
 	"\x04slow\x18\v \x01(\x04R\x04slow\x12\x14\n" +
-	"\x05known\x18\b \x01(\x06R\x05known\x12\x12\n" +
-	"\x04late\x18\n" +
-	" \x01(\bR\x04lateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
+	"\x05known\x18\b \x01(\x06R\x05known\x12\x1c\n" +
+	"\tsearching\x18\n" +
+	" \x01(\bR\tsearchingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
 	"\"\x81\x01\n" +
 	"\x05Brief\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
@@ -1154,12 +1183,13 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12 \n" +
 	"\vattachments\x18\x03 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x04 \x03(\x04R\x06newest\x12\x1a\n" +
-	"\bbarriers\x18\x05 \x03(\x04R\bbarriers\"n\n" +
+	"\bbarriers\x18\x05 \x03(\x04R\bbarriers\"\x82\x01\n" +
 	"\bRollCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x14\n" +
 	"\x05codes\x18\x03 \x01(\fR\x05codes\x12&\n" +
-	"\x04roll\x18\x04 \x01(\v2\x12.kestrel.wire.RollR\x04roll\"R\n" +
+	"\x04roll\x18\x04 \x01(\v2\x12.kestrel.wire.RollR\x04roll\x12\x12\n" +
+	"\x04slow\x18\x05 \x01(\fR\x04slow\"R\n" +
 	"\n" +
 	"RollAnswer\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x16\n" +

@@ -62,6 +62,23 @@ func (m *RenewalMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Urgent {
+		i--
+		if m.Urgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.StampUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampUs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Served {
 		i--
 		if m.Served {
@@ -243,9 +260,9 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Late {
+	if m.Searching {
 		i--
-		if m.Late {
+		if m.Searching {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -703,6 +720,13 @@ func (m *RollCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Slow) > 0 {
+		i -= len(m.Slow)
+		copy(dAtA[i:], m.Slow)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Slow)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Roll != nil {
 		size, err := m.Roll.MarshalToSizedBufferVT(dAtA[:i])
@@ -1263,6 +1287,12 @@ func (m *RenewalMessage) SizeVT() (n int) {
 	if m.Served {
 		n += 2
 	}
+	if m.StampUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StampUs))
+	}
+	if m.Urgent {
+		n += 3
+	}
 	if m.Starved {
 		n += 3
 	}
@@ -1294,7 +1324,7 @@ func (m *Renewal) SizeVT() (n int) {
 	if m.Known != 0 {
 		n += 9
 	}
-	if m.Late {
+	if m.Searching {
 		n += 2
 	}
 	if m.Slow != 0 {
@@ -1460,6 +1490,10 @@ func (m *RollCall) SizeVT() (n int) {
 	}
 	if m.Roll != nil {
 		l = m.Roll.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Slow)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2053,6 +2087,45 @@ func (m *RenewalMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Served = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StampUs", wireType)
+			}
+			m.StampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StampUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Starved", wireType)
@@ -2222,7 +2295,7 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Late", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Searching", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2239,7 +2312,7 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Late = bool(v != 0)
+			m.Searching = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -3575,6 +3648,40 @@ func (m *RollCall) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Roll.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Slow = append(m.Slow[:0], dAtA[iNdEx:postIndex]...)
+			if m.Slow == nil {
+				m.Slow = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -5542,6 +5649,45 @@ func (m *RenewalMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Served = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StampUs", wireType)
+			}
+			m.StampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StampUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Starved", wireType)
@@ -5711,7 +5857,7 @@ func (m *Renewal) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Late", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Searching", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5728,7 +5874,7 @@ func (m *Renewal) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Late = bool(v != 0)
+			m.Searching = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -7066,6 +7212,37 @@ func (m *RollCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Roll.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Slow = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -98,7 +98,7 @@ func join(older, newer *wire.Renewal) *wire.Renewal {
 	}
 	joined := &wire.Renewal{
 		Session: newer.Session, Sequence: newer.Sequence, Block: newer.Block, Cells: newer.Cells,
-		Unproven: newer.Unproven, Slow: newer.Slow, Known: newer.Known, Late: newer.Late,
+		Unproven: newer.Unproven, Slow: newer.Slow, Known: newer.Known, Searching: newer.Searching,
 	}
 	onlyOlder := older.Cells &^ newer.Cells
 	joined.Cells |= onlyOlder
@@ -115,16 +115,27 @@ func join(older, newer *wire.Renewal) *wire.Renewal {
 	return joined
 }
 
+// sendRenewals sends renewals under a header, in as many datagrams as it takes. With none, that is a probe.
+func sendRenewals(network Network, site string, header *wire.RenewalMessage, renewals []*wire.Renewal) {
+	if len(renewals) == 0 {
+		network.ToNode(site, header)
+	}
+	inDatagrams(renewals, func(some []*wire.Renewal) {
+		header.Renewals = some
+		network.ToNode(site, header)
+	})
+}
+
 // sendAnswer sends an answer to renewals, in as many datagrams as it takes. One goes even when there
 // is nothing to say, since a site leaves a silent relay.
 func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
 	part := &wire.RenewalMessage{
 		FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells, WaitUs: whole.WaitUs,
-		Stranded: whole.Stranded, Served: whole.Served, Starved: whole.Starved,
+		Stranded: whole.Stranded, Served: whole.Served, Starved: whole.Starved, StampUs: whole.StampUs, Urgent: whole.Urgent,
 	}
 	out := datagram{size: part.SizeVT(), send: func() {
 		network.ToNode(site, part)
-		part = &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected}
+		part = &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected, Urgent: whole.Urgent}
 	}}
 	for _, brief := range whole.Briefs {
 		out.reserve(brief.SizeVT() + framingBytes)

@@ -19,8 +19,12 @@
 //
 // # Patience
 //
-// A voter may always report later. It does so after false alarms, and a site then also spends fewer datagrams
-// on second ways. No patience takes a silence past the longest TTL.
+// A voter may always report later. It does so after false alarms. No patience takes a silence past the longest TTL.
+//
+// # One way at a time
+//
+// A renewal goes to one collector and one relay. Another replaces it only once it has answered a probe
+// much sooner, so lateness that all share adds nothing but a probe every two seconds.
 //
 // # The beat
 //

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/group"
@@ -207,16 +208,72 @@ func TestAFleetThatIsShortOfTimeEvictsNobody(t *testing.T) {
 	}
 }
 
-// oldestInBlips is the greatest age of a controller's newest confirmed renewal as it gets a newer one.
-func oldestInBlips(fleet *renewalsim.Fleet, phases int) (oldest time.Duration) {
+// Either the relays and collectors read everything late, or every answer is. The first seconds count too.
+func TestLatenessAddsNoDatagrams(t *testing.T) {
+	const late = 400 * time.Millisecond
+	for _, shape := range []renewalsim.Shape{{Sites: 30, Cells: 2}, {Sites: 200, Cells: 10}, {Sites: 200, Cells: 10, Scattered: true}} {
+		for _, everywhere := range []bool{false, true} {
+			shape.Holds = true
+			fleet := renewalsim.New(shape)
+			fleet.Run(settled)
+			fleet.Run(3 * time.Second)
+			calm := fleet.Datagrams
+			for region := range 3 {
+				for index := range shape.Sites {
+					if site := fleet.Site(region, index); everywhere {
+						site.Lag = late / 2
+					} else if slices.Contains(fleet.Layout(region).Ring, site.Name) {
+						site.Lag = late
+					}
+				}
+			}
+			for range 3 {
+				sent := 0
+				for range 3 * time.Second / limits.RenewalPeriod {
+					fleet.Run(limits.RenewalPeriod)
+					sent += fleet.Datagrams
+					for _, site := range fleet.All() {
+						require.Zero(t, site.Reported())
+					}
+				}
+				t.Logf("%d sites, everywhere %v: %.2f times the calm's", shape.Sites, everywhere, float64(sent)/float64(calm))
+				assert.LessOrEqual(t, sent, calm*6/5)
+			}
+		}
+	}
+}
+
+func TestOneSlowRelayOrCollectorPutsNoOtherSiteInDoubt(t *testing.T) {
+	for _, lag := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second, 2 * time.Second} {
+		for role := range 3 {
+			fleet := renewalsim.New(renewalsim.Shape{Sites: 70, Cells: 1})
+			slow := fleet.Named(fleet.Layout(0).Ring[role])
+			oldest := watchAges(fleet, slow)
+			fleet.Run(settled)
+			slow.Lag = lag
+			fleet.Run(20 * time.Second)
+			require.Less(t, *oldest, limits.DefaultTTL*31/32, "role %d, %v late", role, lag)
+		}
+	}
+}
+
+// watchAges keeps the greatest age of a controller's newest confirmed renewal as it gets a newer one.
+func watchAges(fleet *renewalsim.Fleet, besides *renewalsim.Site) (oldest *time.Duration) {
+	oldest = new(time.Duration)
 	sentAt, confirmedAt := map[pair]time.Duration{}, map[pair]time.Duration{}
 	fleet.Renewed = func(session, sequence uint64) { sentAt[pair{session, sequence}] = fleet.Now }
 	fleet.Confirmed = func(c *wire.Confirmation) {
-		if key := (pair{c.Session, c.Cell}); fleet.Now > settled {
-			oldest = max(oldest, fleet.Now-confirmedAt[key])
+		key := pair{c.Session, c.Cell}
+		if fleet.Now > settled && (besides == nil || c.Session != besides.Session) {
+			*oldest = max(*oldest, fleet.Now-confirmedAt[key])
 		}
-		confirmedAt[pair{c.Session, c.Cell}] = sentAt[pair{c.Session, c.Sequence}]
+		confirmedAt[key] = sentAt[pair{c.Session, c.Sequence}]
 	}
+	return oldest
+}
+
+func oldestInBlips(fleet *renewalsim.Fleet, phases int) time.Duration {
+	oldest := watchAges(fleet, nil)
 	fleet.Run(settled)
 	for phase := range phases {
 		for _, cut := range []*bool{&fleet.Split, &fleet.Site(phase%3, 7).Cut} {
@@ -226,7 +283,7 @@ func oldestInBlips(fleet *renewalsim.Fleet, phases int) (oldest time.Duration) {
 			fleet.Run(4*time.Second + limits.RenewalPeriod/40)
 		}
 	}
-	return oldest
+	return *oldest
 }
 
 func TestABlipAtAnyMomentCausesNoDoubt(t *testing.T) {

@@ -18,7 +18,7 @@ type Node struct {
 // NewNode returns the node of a site. layout must return the same pointer until the topology changes.
 func NewNode(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Node {
 	return &Node{
-		NewRenewer(network, roster, site, layout), NewCollector(network, roster, layout),
+		NewRenewer(network, roster, site, layout), NewCollector(network, roster, site, layout),
 		NewRelay(network, roster, site, layout),
 	}
 }
@@ -33,8 +33,10 @@ func (n *Node) Receive(now time.Duration, from string, message *wire.RenewalMess
 		return n.Renewer.Receive(now, from, message)
 	case message.Ack != nil && !message.Ack.Relayed:
 		return n.Renewer.Receive(now, from, message)
+	case message.StampUs != 0 && len(message.Renewals) == 0:
+		n.network.ToNode(from, &wire.RenewalMessage{FromRelay: true, Collected: message.Collect, StampUs: message.StampUs})
 	case message.Collect:
-		n.collector.Collect(now, from, message.Renewals)
+		n.collector.Collect(now, from, message)
 	default:
 		n.relay.Receive(now, from, message)
 	}

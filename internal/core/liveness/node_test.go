@@ -125,7 +125,19 @@ func (n *testNode) echoed(sequence uint64) {
 	}
 }
 
-func (n *testNode) proven() bool { return n.messages["r1"][0].Renewals[0].Unproven == 0 }
+// sent is the last renewal, whichever relay it went to.
+func (n *testNode) sent() *wire.Renewal {
+	for _, relay := range n.layout.Ring {
+		for _, message := range n.messages[relay] {
+			if len(message.Renewals) > 0 {
+				return message.Renewals[0]
+			}
+		}
+	}
+	return nil
+}
+
+func (n *testNode) proven() bool { return n.sent().Unproven == 0 }
 
 func TestUnconfirmedOwnerGoesDirectAndThenIsUnproven(t *testing.T) {
 	n := following(true)
@@ -309,24 +321,46 @@ func (n *testNode) answerFrom(relays ...string) (asked []string) {
 	return slices.Sorted(maps.Keys(n.messages))
 }
 
-func TestOnlyTheBestRelayThatAnswersIsAsked(t *testing.T) {
+// carriers are the relays that were sent renewals, and not only a probe.
+func (n *testNode) carriers() (sites []string) {
+	for _, site := range slices.Sorted(maps.Keys(n.messages)) {
+		if slices.ContainsFunc(n.messages[site], func(m *wire.RenewalMessage) bool { return len(m.Renewals) > 0 }) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+func TestASilentRelayIsReplacedOnlyByOneThatAnswers(t *testing.T) {
 	n := following(true)
-	for _, step := range []struct{ asked, answer []string }{
-		{[]string{"r1"}, []string{"r1"}}, {[]string{"r1"}, nil}, {[]string{"r1", "r2"}, []string{"r2"}},
-		{[]string{"r1", "r2"}, nil}, {[]string{"r1", "r2", "r3"}, []string{"r1", "r3"}}, {[]string{"r1"}, nil},
+	for _, step := range []struct{ asked, answer, carriers []string }{
+		{[]string{"r1"}, []string{"r1"}, []string{"r1"}},
+		{[]string{"r1"}, nil, []string{"r1"}},
+		{[]string{"r1", "r2"}, nil, []string{"r1"}},
+		{[]string{"r1", "r3"}, []string{"r3"}, []string{"r1", "r3"}},
+		{[]string{"r3"}, []string{"r3"}, []string{"r3"}},
+		{[]string{"r3"}, []string{"r1", "r3"}, []string{"r3"}},
+		{[]string{"r1"}, nil, []string{"r1"}},
 	} {
 		n.renew(1)
 		require.Equal(t, step.asked, n.answerFrom(step.answer...), "renewal %d", n.sequence)
+		require.Equal(t, step.carriers, n.carriers(), "renewal %d", n.sequence)
 	}
 }
 
-func TestARelayThatAnswersButConfirmsNothingGetsCompany(t *testing.T) {
+func TestAStrandedRelaysStandInsTakeTurnsUntilOneIsServed(t *testing.T) {
 	n := following(false)
-	n.Renewer.sessions[1].cells[0].answeredAt = 0
-	for _, asked := range []int{1, 1, 1, 2} {
+	for _, step := range []struct {
+		asked  string
+		answer *wire.RenewalMessage
+	}{
+		{"r1", &wire.RenewalMessage{Stranded: true}}, {"r2", &wire.RenewalMessage{}}, {"r3", &wire.RenewalMessage{}},
+		{"r2", &wire.RenewalMessage{}}, {"r3", &wire.RenewalMessage{Served: true}}, {"r3", &wire.RenewalMessage{Served: true}},
+	} {
 		n.renew(1)
-		require.Len(t, n.messages, asked)
-		n.Receive(n.now, "r1", &wire.RenewalMessage{FromRelay: true})
+		require.Equal(t, []string{step.asked}, n.answerFrom())
+		step.answer.FromRelay = true
+		n.Receive(n.now, step.asked, step.answer)
 	}
 }
 
@@ -336,7 +370,9 @@ func TestNewRelaysDisplaceTheOldOnlyIfTheyAnswer(t *testing.T) {
 	n.answerFrom("r1")
 	n.layout = &relays.Layout{Ring: []string{"new", "r1", "r2"}, RelayCount: 1}
 	n.renew(2)
-	require.Equal(t, []string{"new", "r1"}, n.answerFrom("new"))
+	require.Equal(t, []string{"new", "r1"}, n.answerFrom("r1"))
+	n.renew(1)
+	require.Equal(t, []string{"r1"}, n.answerFrom("new"))
 	n.renew(1)
 	require.Equal(t, []string{"new"}, n.answerFrom())
 }
@@ -388,14 +424,22 @@ func TestCollectorAnswersASiteOnceForAllItsRelays(t *testing.T) {
 }
 
 func TestCollectorThatHearsNoRelayKeepsTryingThemAll(t *testing.T) {
-	n := newTestNode()
-	for sequence, asked := range []int{1, 2, 3, 3, 3} {
+	n, asked := newTestNode(), map[string]int{}
+	for sequence := range 50 {
 		clear(n.messages)
 		n.Receive(n.now, "site", &wire.RenewalMessage{Collect: true, Renewals: []*wire.Renewal{renewal(7, uint64(sequence+1))}})
 		n.now += period
 		n.Advance(n.now)
 		delete(n.messages, "site")
-		require.Len(t, n.messages, asked)
+		carriers := 0
+		for relay, messages := range n.messages {
+			asked[relay]++
+			carriers += min(len(messages[0].Renewals), 1)
+		}
+		require.Equal(t, 1, carriers)
+	}
+	for _, relay := range n.layout.Ring {
+		require.Greater(t, asked[relay], 1, relay)
 	}
 }
 
@@ -407,7 +451,7 @@ func FuzzRenewalMessage(f *testing.F) {
 		{Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: uint64(cell) / blockCells, Cells: 9, Unproven: 8}}},
 		{FromRelay: true, Briefs: []*wire.Brief{{Session: 1, Block: uint64(cell) / blockCells, Sequences: []uint64{4}, Cells: []uint64{1}}}},
 		{FromRelay: true, UnknownCells: []uint64{1}, Confirmations: []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Echo: 3}}},
-		{Collect: true, Beat: true, Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: 1 << 60, Cells: 1<<63 | 9, Late: true}}},
+		{Collect: true, Beat: true, Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: 1 << 60, Cells: 1<<63 | 9, Searching: true}}},
 		{Beat: true},
 		{Voters: []*wire.CellVoters{{Cell: 1, Voters: voters}}},
 	} {
@@ -418,7 +462,7 @@ func FuzzRenewalMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		n := following(true)
 		n.renew(20)
-		n.Receive(n.now, "site", n.messages["r3"][0])
+		n.Receive(n.now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{n.sent()}})
 		for _, from := range []string{"v1", "r1"} {
 			message := &wire.RenewalMessage{}
 			if message.UnmarshalVT(payload) != nil {

@@ -166,24 +166,36 @@ func TestASessionsFirstRecordStartsAFullTTL(t *testing.T) {
 	require.Equal(t, ttl, c.untilReport(func() { c.run(period, allBut(1)) }))
 }
 
-func TestNobodyTurnsFromOneSlowRelayToAnother(t *testing.T) {
-	for slow, asked := range map[int]int{1: 2, 2: 1} {
-		c, now, candidates := choice{}, time.Duration(0), []string{"r1", "r2", "r3"}
-		for range mostStrikes {
-			for _, site := range candidates[:slow] {
-				c.pick(now, candidates, false)
-				c.asked(now, site)
-				now += period
-				c.heard(now, site)
+func TestASlowRelayIsLeftOnlyForAQuickOne(t *testing.T) {
+	const slow = 3 * period
+	for name, test := range map[string]struct {
+		trips []time.Duration
+		stays string
+	}{
+		"all are slow":      {[]time.Duration{slow, slow, slow}, "r1"},
+		"the first is slow": {[]time.Duration{slow, 0, 0}, "r2"},
+		"two are slow":      {[]time.Duration{slow, slow, 0}, "r3"},
+		"a little slower":   {[]time.Duration{period / 4, 0, 0}, "r1"},
+	} {
+		n := following(false)
+		due := map[time.Duration][]func(){}
+		for range 100 {
+			n.renew(1)
+			for i, relay := range n.layout.Ring {
+				for _, message := range n.messages[relay] {
+					at := n.now + test.trips[i]
+					due[at.Truncate(period)] = append(due[at.Truncate(period)], func() {
+						n.Receive(at, relay, &wire.RenewalMessage{FromRelay: true, StampUs: message.StampUs})
+					})
+					if len(message.Renewals) > 0 && n.now > 2*time.Second {
+						require.Equal(t, test.stays, relay, "%s, at %v", name, n.now)
+					}
+				}
+			}
+			for _, answer := range due[n.now] {
+				answer()
 			}
 		}
-		require.Len(t, c.pick(now, candidates, true), asked, "%d slow", slow)
-		c.asked(now, "r1")
-		const excused = period/2 + mostSlowness
-		require.Len(t, c.pick(now+excused, candidates, false), 1, "%d slow", slow)
-		require.Len(t, c.pick(now+excused+time.Millisecond, candidates, false), 2, "a longer silence is never excused")
-		c.asked(now+excused, "r2")
-		require.Len(t, c.pick(now+excused+period, candidates, false), 4-slow, "only a relay's own slowness excuses it")
 	}
 }
 
@@ -197,16 +209,16 @@ func TestDirectRenewalsThatDoNotHelpGrowRare(t *testing.T) {
 	require.Equal(t, 10, sent)
 }
 
-func TestLateRenewalsHurryARelayOnlySoOften(t *testing.T) {
+func TestARelaySendsDigestsOnlyAtItsBeat(t *testing.T) {
 	n, step := newTestNode(), 10*time.Millisecond
 	for session := uint64(1); n.now < 10*time.Second; n.now, session = n.now+step, session+1 {
-		late := renewal(session, 1)
-		late.Late = true
-		n.Receive(n.now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{late}})
+		urgent := renewal(session%50, session)
+		urgent.Searching = true
+		n.Receive(n.now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{urgent}})
 		n.Advance(n.now)
-		n.Receive(n.now, "v1", &wire.RenewalMessage{Ack: &wire.DigestAck{Cell: uint64(cell), Quorum: 1, Relayed: true}})
 	}
-	require.InDelta(t, int(n.now/period+n.now/hasteEvery), len(n.digests)/len(voters), hasteBurst)
+	require.InDelta(t, int(n.now/period), n.relay.beats, 1)
+	require.Len(t, n.digests, int(n.relay.beats)*len(voters))
 }
 
 func TestALongTTLLeavesNoRoomForUnprovenPatience(t *testing.T) {

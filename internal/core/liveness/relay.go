@@ -23,18 +23,19 @@ type Relay struct {
 	order   []*relayedCell
 
 	beat beat
-	// All digests go at flushAt, and some cell's before that at earlyAt.
-	flushAt, earlyAt time.Duration
+	// The next digests go at flushAt.
+	flushAt time.Duration
 	// pacedAt is when another relay last gave the beat, and gaveBeatAt when this one did.
 	pacedAt, gaveBeatAt time.Duration
-	// unanswered counts the beats since any cell's majority answered, and served says that one has since the relay was idle.
-	unanswered int
-	served     bool
 	// beats counts them all. At the last, starved said whether most cells were.
 	beats   uint64
 	starved bool
 	// fresh holds the renewals that the next Advance notes and answers, and overdue those that it answers again.
 	fresh, overdue bySite
+	// stamps has those that came with the fresh ones.
+	stamps map[string]uint64
+	// Of the cells that have lately been sent digests, so many answer and so many have stopped.
+	answering, silent int
 }
 
 // bySite holds renewals by the site that they came from.
@@ -67,12 +68,9 @@ type relayedCell struct {
 	unknown  bool
 	rolls    rolls
 	sentAt   time.Duration
-	// hurried is set when a renewal that should not wait for the beat has come since then.
-	hurried bool
-	haste   haste
-	// awaited is set from a digest that could not wait until a majority has answered, which the sites then hear at once.
+	// awaited is set while the sites should hear at once when a majority answers.
 	awaited bool
-	// unanswered counts the beats since a majority last answered.
+	// unanswered counts the digests since a majority last answered.
 	unanswered int
 	// A majority had last answered at answeredAt, and answering are the voters that have since.
 	answeredAt time.Duration
@@ -107,25 +105,10 @@ type relayed struct {
 // due reports whether the session's renewal goes into a digest now. A relay's own lateness loses none.
 func (e *relayed) due(now time.Duration) bool { return e.unsent || now-e.seenAt <= rideFor }
 
-// earlyAt is when the cell's digests are due regardless of the beat.
-func (c *relayedCell) earlyAt() time.Duration {
-	if c.starved(c.sentAt) {
-		return Never
-	}
-	if c.hurried {
-		return c.sentAt + 2*repeatGap
-	}
-	// A relay that is short of processor time has missed beats, and must not take that for an outage.
-	if c.unanswered < int(repeatFrom/period) {
-		return Never
-	}
-	return repeatAt(c.sentAt, c.answeredAt)
-}
-
 // NewRelay returns a relay, which costs nothing until a site uses it.
 func NewRelay(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Relay {
 	return &Relay{
-		network: network, roster: roster, site: site, layout: layout, earlyAt: Never, gaveBeatAt: longAgo,
+		network: network, roster: roster, site: site, layout: layout, stamps: map[string]uint64{}, gaveBeatAt: longAgo,
 		cells: map[group.ID]*relayedCell{}, fresh: bySite{renewals: map[string]renewals{}}, overdue: bySite{renewals: map[string]renewals{}},
 	}
 }
@@ -145,6 +128,9 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 	for _, renewal := range message.Renewals {
 		r.fresh.add(from, renewal)
 	}
+	if len(message.Renewals) > 0 {
+		r.stamps[from] = message.StampUs
+	}
 	if message.Beat {
 		r.pacedAt = now
 		r.beat.follow(now)
@@ -153,7 +139,7 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 
 // majorityAnswered tells the sites at once, if they await that.
 func (r *Relay) majorityAnswered(now time.Duration, cell *relayedCell) {
-	if r.unanswered, r.served = 0, true; !cell.awaited {
+	if !cell.awaited {
 		return
 	}
 	cell.awaited = false
@@ -193,8 +179,10 @@ func (r *Relay) Owes() bool { return len(r.fresh.sites)+len(r.overdue.sites) > 0
 
 // answer tells a site what the voters have said of the sessions that it renews.
 func (r *Relay) answer(now time.Duration, site string, renewals renewals, waitUs uint32) {
-	stranded := r.unanswered >= strandedBeats
-	answer := wire.RenewalMessage{WaitUs: waitUs, Stranded: stranded, Served: r.served && !stranded, Starved: r.starved}
+	answer := wire.RenewalMessage{WaitUs: waitUs, Urgent: waitUs == 0, Starved: r.starved, StampUs: r.stamps[site]}
+	answer.Served = r.answering > r.silent
+	answer.Stranded = r.silent > 0 && !answer.Served
+	delete(r.stamps, site)
 	for _, renewal := range renewals {
 		var entries [blockCells]*relayed
 		var known standings
@@ -227,9 +215,8 @@ func (r *Relay) note(now time.Duration, from string, cell *relayedCell, renewal 
 	if renewal.Sequence < entry.renewal {
 		return
 	}
-	if renewal.Late && now-entry.seenAt > gapAfter && !cell.hurried && cell.haste.take(now) {
-		cell.hurried = true
-		r.earlyAt = min(r.earlyAt, max(cell.earlyAt(), now+gatherFor))
+	if renewal.Searching && cell.answeredAt == longAgo {
+		cell.awaited = true
 	}
 	// A neighbour's unproven copy of a renewal takes nothing from the proof of the session's own site.
 	again := renewal.Sequence == entry.renewal
@@ -243,7 +230,7 @@ func (r *Relay) cell(now time.Duration, id group.ID) *relayedCell {
 	cell := r.cells[id]
 	if cell == nil {
 		if len(r.order) == 0 {
-			r.flushAt, r.unanswered, r.served = r.beat.next(now), 0, false
+			r.flushAt = r.beat.next(now)
 		}
 		voters, _ := r.roster.Voters(id)
 		cell = &relayedCell{id: id, sessions: map[uint64]*relayed{}, unknown: len(voters) == 0, sentAt: longAgo, answeredAt: longAgo, starvedAt: longAgo}
@@ -263,6 +250,9 @@ func (c *relayedCell) entry(session uint64) *relayed {
 
 // Advance answers the sites, sends the digests when they are due, and returns when to call it next.
 func (r *Relay) Advance(now time.Duration) time.Duration {
+	if r.Owes() {
+		r.countCells()
+	}
 	r.fresh.drain(func(site string, renewals renewals) {
 		for _, renewal := range renewals {
 			for id := range cellsOf(renewal) {
@@ -272,40 +262,45 @@ func (r *Relay) Advance(now time.Duration) time.Duration {
 		r.answer(now, site, renewals, r.beat.waitUs(now))
 	})
 	r.overdue.drain(func(site string, renewals renewals) { r.answer(now, site, renewals, 0) })
-	if len(r.order) > 0 && now >= min(r.flushAt, r.earlyAt) {
+	if len(r.order) > 0 && now >= r.flushAt {
 		r.flush(now)
 	}
 	if len(r.order) == 0 {
 		return Never
 	}
-	return min(r.flushAt, r.earlyAt)
+	return r.flushAt
+}
+
+// countCells finds out whether the relay is stranded. A cell that has had too few digests to tell counts for nothing.
+func (r *Relay) countCells() {
+	r.answering, r.silent = 0, 0
+	for _, cell := range r.order {
+		switch {
+		case cell.unanswered >= strandedBeats:
+			r.silent++
+		case cell.answeredAt != longAgo:
+			r.answering++
+		}
+	}
 }
 
 // flush sends the digests that are due, and forgets the sessions that have gone silent.
 func (r *Relay) flush(now time.Duration) {
-	onBeat := now >= r.flushAt
-	if r.earlyAt = Never; onBeat {
-		r.flushAt = r.beat.following(now)
-		r.unanswered++
-		r.beats++
-		r.giveBeat(now)
-	}
+	r.flushAt = r.beat.following(now)
+	r.beats++
+	r.giveBeat(now)
 	starved := 0
 	r.order = slices.DeleteFunc(r.order, func(cell *relayedCell) bool {
 		if cell.starved(now) {
 			starved++
 		}
-		if early := now >= cell.earlyAt(); onBeat && !cell.rests(now, r.beats) || early {
-			if cell.awaited = cell.awaited || early; onBeat {
-				cell.unanswered++
-			}
+		if !cell.rests(now, r.beats) {
 			r.sendDigests(now, cell)
 		}
 		if len(cell.order) == 0 {
 			delete(r.cells, cell.id)
 			return true
 		}
-		r.earlyAt = min(r.earlyAt, cell.earlyAt())
 		return false
 	})
 	r.starved = 2*starved > len(r.order)
@@ -323,7 +318,14 @@ func (r *Relay) sendDigests(now time.Duration, cell *relayedCell) {
 		entry.unsent = false
 	}
 	voters, index := r.roster.Voters(cell.id)
-	cell.unknown, cell.sentAt, cell.hurried = len(voters) == 0, now, false
+	cell.unknown, cell.sentAt = len(voters) == 0, now
+	if len(calls)+len(listed) > 0 {
+		cell.unanswered++
+	}
+	// After so long a silence, the sites' leases cannot wait for the next beat.
+	if cell.unanswered > int(repeatFrom/period)+1 && !cell.starved(now) {
+		cell.awaited = true
+	}
 	for _, site := range voters {
 		sendDigest(r.network, site, cell.id, &wire.Digest{MembersIndex: index, Relayed: true}, listed, callsFor(now, site, calls))
 	}

@@ -41,8 +41,8 @@ type followed struct {
 	answeredAt, askedAt time.Duration
 	// heardAt is when a majority last answered a newer renewal, however late.
 	heardAt time.Duration
-	// It is renewed through a second relay until lateUntil, and was last renewed directly at directAt.
-	lateUntil, directAt time.Duration
+	// directAt is when it was last renewed directly.
+	directAt time.Duration
 	// direct adds up the answers that bypass the relays.
 	direct tally
 	// told, sequence and goneAt are the latest that has been passed on.
@@ -117,9 +117,8 @@ type directRenewal struct {
 	row row
 }
 
-// renewals appends what goes to the relays, and what should go to voters directly. What the first relay's
-// slowness accounts for calls for no second one.
-func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, relay *candidate, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
+// renewals appends what goes to the relays, and what should go to voters directly if no relay answers.
+func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, starved bool, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
 	for rest := s.cells; len(rest) > 0; {
 		block := uint64(rest[0].cell) / blockCells
 		cells, known := s.block(block)
@@ -127,7 +126,7 @@ func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, 
 		for _, f := range cells {
 			f.askedAt = min(f.askedAt, now)
 			waited := f.waited(now)
-			unproven, slow := s.proof(now, f, ways[f.cell], relay.starved(now))
+			unproven, slow := s.proof(now, f, ways[f.cell], starved)
 			if renewal.Cells |= bitOf(f.cell); unproven {
 				renewal.Unproven |= bitOf(f.cell)
 			}
@@ -136,10 +135,6 @@ func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, 
 			}
 			// A new cell's first answer may take handshakes, and more ways to it would only take more of them.
 			expected := f.answeredAt != longAgo || waited > firstAnswerTime
-			if expected && waited > lateAfter+relay.slowness() {
-				f.lateUntil = now + lateFor
-			}
-			renewal.Late = renewal.Late || now < f.lateUntil
 			// Answers that do come, only late, have met a queue, and more datagrams would lengthen it.
 			silent := waited > directAfter && now-f.heardAt > directAfter
 			if expected && f.holds && s.due && silent && now-f.directAt >= min(waited-directAfter, mostDirectPause) {

@@ -4,29 +4,28 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
 	// rollBytes bounds a roll's rows, so that a call that carries it fits in a datagram.
-	rollBytes = 1050
+	rollBytes = 1030
 
 	codeBits     = 2
 	codesPerByte = 8 / codeBits
 	lastCode     = 1<<codeBits - 1
-	// onTime is the code of a session that has renewed once in each period since it was enrolled.
+	// onTime is the code of a session that has renewed as often as most have since it was enrolled.
 	onTime = 2
 )
 
 // rolls abbreviates one relay's digests for one cell.
 type rolls struct {
 	current []*roll
-	madeAt  time.Duration
 	// debt counts the renewals that were listed in full, and that new rolls would have spared.
 	debt int
 	// sent holds the recent calls by their hashes.
@@ -55,9 +54,8 @@ func (r *rolls) digest(now time.Duration, entries []*relayed) (calls []*call, li
 		r.enroll(now, entries)
 	}
 	maps.DeleteFunc(r.sent, func(_ uint64, old *call) bool { return now-old.sentAt > forgetAfter })
-	age := uint64((now - r.madeAt + limits.RenewalPeriod/2) / limits.RenewalPeriod)
 	for _, roll := range r.current {
-		if made := roll.call(now, age); made != nil {
+		if made := roll.call(now); made != nil {
 			calls, r.sent[hashCall(made.RollCall)] = append(calls, made), made
 		}
 	}
@@ -74,8 +72,9 @@ func (r *rolls) digest(now time.Duration, entries []*relayed) (calls []*call, li
 	return calls, listed
 }
 
+// enrollable leaves out the sessions that are cut off, which are few. Slow ones may be all, just when bytes are dear.
 func (e *relayed) enrollable(now time.Duration) bool {
-	return e.due(now) && !e.unproven && e.goneAt < e.attachment
+	return e.due(now) && e.unproven == e.slow && e.goneAt < e.attachment
 }
 
 // enroll replaces the rolls.
@@ -83,7 +82,7 @@ func (r *rolls) enroll(now time.Duration, entries []*relayed) {
 	if r.sent == nil {
 		r.sent = map[uint64]*call{}
 	}
-	r.current, r.madeAt, r.debt = nil, now, 0
+	r.current, r.debt = nil, 0
 	size := rollBytes
 	for _, entry := range entries {
 		if !entry.enrollable(now) {
@@ -103,20 +102,41 @@ func (r *rolls) enroll(now time.Duration, entries []*relayed) {
 	}
 }
 
+// age is how many renewals most of the roll's sessions have made since it was written. Going by the clock
+// instead would void the roll whenever all its renewals become late together.
+func (r *roll) age(now time.Duration) uint64 {
+	ages := make([]uint64, 0, len(r.rows))
+	for i, entry := range r.entries {
+		if entry.due(now) {
+			ages = append(ages, entry.renewal-r.rows[i].sequence)
+		}
+	}
+	if len(ages) == 0 {
+		return 0
+	}
+	slices.Sort(ages)
+	return ages[len(ages)/2]
+}
+
 // call codes the renewals that are as the roll foresees them. It is nil if there are none.
-func (r *roll) call(now time.Duration, age uint64) *call {
+func (r *roll) call(now time.Duration) *call {
+	var slow []byte
+	age := r.age(now)
 	codes, called := make([]byte, (len(r.rows)+codesPerByte-1)/codesPerByte), false
 	for i, entry := range r.entries {
 		code := entry.renewal - r.rows[i].sequence - age + onTime
 		if entry.enrollable(now) && entry.standing == r.rows[i].standing && 0 < code && code <= lastCode {
 			codes[i/codesPerByte] |= byte(code) << (i % codesPerByte * codeBits)
 			entry.called, called = true, true
+			if entry.slow {
+				slow = setBit(slow, i)
+			}
 		}
 	}
 	if !called {
 		return nil
 	}
-	return &call{&wire.RollCall{Name: r.name, Age: age, Codes: codes}, r, now}
+	return &call{&wire.RollCall{Name: r.name, Age: age, Codes: codes, Slow: slow}, r, now}
 }
 
 // callsFor returns the calls as one voter needs them.
@@ -124,7 +144,7 @@ func callsFor(now time.Duration, site string, calls []*call) []*wire.RollCall {
 	encoded := make([]*wire.RollCall, len(calls))
 	for i, c := range calls {
 		if encoded[i] = c.RollCall; now >= c.roll.trusted[site] {
-			encoded[i] = &wire.RollCall{Name: c.Name, Age: c.Age, Codes: c.Codes, Roll: c.roll.encoded}
+			encoded[i] = &wire.RollCall{Name: c.Name, Age: c.Age, Codes: c.Codes, Slow: c.Slow, Roll: c.roll.encoded}
 		}
 	}
 	return encoded
@@ -142,19 +162,21 @@ func (r *rolls) answered(now time.Duration, site string, ack *wire.DigestAck, an
 	}
 	c.roll.trusted[site] = now + rollTrustedFor
 	for i, item := range calledRows(c.roll.rows, c.RollCall) {
-		if i/8 >= len(answer.Except) || answer.Except[i/8]&(1<<(i%8)) == 0 {
+		if !hasBit(answer.Except, i) {
 			c.roll.entries[i].add(site, ack, item)
 		}
 	}
 }
 
-// except takes row i of the roll out of an answer.
-func except(answer *wire.RollAnswer, i int) {
-	for len(answer.Except) <= i/8 {
-		answer.Except = append(answer.Except, 0)
+func setBit(bits []byte, i int) []byte {
+	for len(bits) <= i/8 {
+		bits = append(bits, 0)
 	}
-	answer.Except[i/8] |= 1 << (i % 8)
+	bits[i/8] |= 1 << (i % 8)
+	return bits
 }
+
+func hasBit(bits []byte, i int) bool { return i/8 < len(bits) && bits[i/8]&(1<<(i%8)) != 0 }
 
 // calledRows yields the renewals that a call stands for, each with its place on the roll.
 func calledRows(rows []row, c *wire.RollCall) iter.Seq2[int, row] {

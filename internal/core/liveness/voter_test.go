@@ -264,14 +264,14 @@ func TestNoGraceTakesASilencePastTheLongestTTL(t *testing.T) {
 func TestTimings(t *testing.T) {
 	const blip, roundTrip = time.Second, 100 * time.Millisecond
 	require.Less(t, period+blip+repeatGap, limits.DefaultTTL-mostHold, "a blip gets no session reported")
-	require.Less(t, 2*beatLead+period+roundTrip/2+blip+repeatGap+roundTrip+repeatGap, limits.DefaultTTL*31/32, "nor put in doubt")
+	require.Less(t, 2*beatLead+period+roundTrip/2+blip+repeatGap+roundTrip, limits.DefaultTTL*31/32, "nor put in doubt")
 	require.Less(t, repeatFrom+period, blip, "repeats have begun when a blip ends")
 	require.Greater(t, repeatUntil, period+blip+roundTrip)
 	require.Greater(t, unprovenLife-limits.DefaultTTL, 2*period+blip+2*roundTrip, "renewals are still taken after a blip")
 	require.Less(t, rollTrustedFor, blip)
 	require.Greater(t, rideFor, mostHold+beatLead, "a controller that falls silent alone is not taken for a region")
-	require.Less(t, lateAfter, directAfter)
-	require.Less(t, period+lateAfter+period+3*roundTrip, limits.DefaultTTL-mostHold, "a second relay is heard in time, handshakes and all")
+	require.Less(t, (strandedBeats+2)*period+3*roundTrip, limits.DefaultTTL-mostHold, "a stranded relay's stand-in is heard in time, handshakes and all")
+	require.Less(t, probeEvery, forgetAfter, "a stranded relay remembers that it is")
 }
 
 func TestASessionIsReportedEarliestIfItsRegionIsSilentToo(t *testing.T) {
