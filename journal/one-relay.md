@@ -46,3 +46,6 @@ made it look prompt in the first 400 ms, so collectors fled to a relay that was 
 - With 400 ms of lag at *every* node, a site's first answer takes over 0.7 s, so it goes direct once: 2.9 times the calm's in the first 3 s, measured at the second step.
 
 With the slow collector, 0 of 29 controllers were in doubt (one run). `relays-die` passed three times of three, and `blips` once.
+
+A regression that the cases found: with 5 s added to all that a region sends, a TTL of 10 s was kept for 16.4 s. A relay that has been left repeats its last, proven renewal for 0.45 s,
+which outlasted the voter's 1.2 s of distrust. Such a renewal now counts for nothing once a later one has been heard.
