@@ -14,5 +14,6 @@
   So every correct system makes that grant, and the session then owns a record outside its certificate until it has given it back. `TestAGrantDealtBeforeANarrowedCertificateIsFirstUsedComesEmptyToo` plays this, and the session sees just what it sees in the known issue.
   The rest of the window, until the cell has the declaration, is one commit after the first renewal. No user of the libraries can tell it from the first, since they connect anew by themselves and no call marks that moment.
   To close it for raw clients, `OpenSession` would have to wait for every cell of the session. One without a majority would then cost it its leases in all others, and a wait that gives up leaves the window.
+- **A rule that prefixes never narrow** was [tried and rejected](facts-in-the-cell.md#a-narrowed-certificate).
 - **Cost:** a controller whose work takes over 5 s to stop after a narrowing loses those leases, and their records wait a TTL and 2 s.
 - **Test:** `TestLeasesThatAreKeptOutsideACertificateAreReclaimed` and `TestAHomeThatArrivesHeedsCertificatesThatNarrowedOnItsWay` in `internal/core/lease`, and the case. `TestAGrantDealtBeforeACellHearsOfANarrowedCertificateComesEmpty` in `internal/node/gateway` holds the window open, and shows what is left.

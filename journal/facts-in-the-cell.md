@@ -1,7 +1,7 @@
 # The cell holds the fact
 
 Five known issues had one cause: a node or a library imitated something that the cell did not know, or knew and did not say. Each had been patched where it showed, and each patch left a sibling.
-A model-made study proposed the rule "the cell holds the fact; nobody repairs an answer afterwards", with a change for each. Two of its changes are built as proposed, and two are replaced.
+A model-made study proposed the rule "the cell holds the fact; nobody repairs an answer afterwards", with a change for each. Two of its changes are built as proposed, one is replaced, and one is rejected.
 
 | Issue | The fact | Who has it now |
 |---|---|---|
@@ -70,8 +70,24 @@ The library refused pushes of a key until its cancel was answered. A push that t
 
 The cell still makes the grant, as it must: until the cancel, the run equals one in which the acquire succeeded. A read can see it, as it can see the failed acquire's own. The controller never does.
 
+## A narrowed certificate
+
+The study's rule is that a session's prefixes never narrow, and a narrower certificate must open a new session. It is **not built**, because it does not remove the grant.
+
+- A record that is dealt in the instant before the narrower certificate is first used is owed to that heir, and [every correct system grants it](bug-grant-outside-narrowed-certificate.md).
+  Under the study's rule it goes to the old session, which nobody renews any more. Its next owner then waits for a TTL, where today it waits for one release.
+- The cell learns of a refusal even later than of a declaration: only from the old session's silence.
+- The controller would lose the leases that its new certificate still covers. With the refusal patched into one node, a Go session's lease inside both certificates was in doubt 3 s later in 11 of 11 runs, and
+  today it is good in 15 of 15. The libraries of 0.3.0 to 0.5.0 have no way to open a new session by themselves, so such a controller would stay down until it is restarted.
+- A node that is carried a session does not know its earlier prefixes. It would have to take the client's word, or ask a cell.
+
+The cell holds this fact already: prefixes change at one entry, nothing outside them is granted after it, and whatever came before is recalled. `TestNoLeaseOutsideASessionsPrefixesBeginsOrStaysUnrecalled` now checks that on random logs.
+The node's withholding of the value is no repair of that, but the same check of the caller's certificate that every read has.
+To move the entry before the certificate's first use, that use would have to wait for all of a session's cells, and one without a majority would then stop it in the others. So the row has left the known issues, and the promises state the limit.
+
 ## Checks
 
 The simulator's controllers now count their requests, take second places, decline, and cancel through other openings. It has two more rules, and three planted bugs that put the old behaviour back; each is caught by its script.
-The rule for failed acquires found [another bug](bug-undone-acquire-keeps-origin.md) in its first 11 seeds. Random runs did not catch the planted bug about pools in 1,000 seeds, so only the script guards that.
+The rule for failed acquires found [another bug](bug-undone-acquire-keeps-origin.md) in its first 11 seeds.
+The rule for pools could at first never fail: it looked for a dead owner's record before its deal, and one entry does both. The planted bug showed that.
 The lease core has a property test for each fact, in `facts_test.go`.

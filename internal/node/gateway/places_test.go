@@ -2,9 +2,12 @@ package gateway_test
 
 import (
 	"context"
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -93,4 +96,50 @@ func TestARequestAndAnAcquireOfOneSessionShareAWholeBundle(t *testing.T) {
 	require.NoError(t, mates[1].Err())
 	_, err = twice.client.Get(c.ctx, "east/a")
 	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+// Callers of three sessions take a record in turn, give up at any moment, and release or delete it as soon as they have it.
+func TestCallsThatCrowdARecordLeaveNothingBehind(t *testing.T) {
+	const callers, rounds = 4, 40
+	c := newCluster(t)
+	var calling sync.WaitGroup
+	for i, site := range []string{"r0-s0", "r1-s0", "r2-s0"} {
+		k := c.open(c.nodes[site].addr, client.Controller{Name: "crowd", Pool: "pool"})
+		for j := range callers {
+			random := rand.New(rand.NewPCG(uint64(i), uint64(j)))
+			calling.Go(func() {
+				for range rounds {
+					k.takeAndLeave(c.ctx, random)
+				}
+			})
+		}
+	}
+	calling.Wait()
+	api := c.api("r0-s0", auth.Anyone)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		answer, _ := api.Get(c.ctx, &kestrelv1.GetRequest{Key: "east/a"})
+		assert.Empty(t, answer.GetRecord().GetQueue())
+	}, patience, 10*time.Millisecond)
+}
+
+func (k *controller) takeAndLeave(ctx context.Context, random *rand.Rand) {
+	wait, impatient := patience, random.IntN(3) == 0
+	if impatient {
+		wait = time.Duration(random.IntN(20_000)) * time.Microsecond
+	}
+	bounded, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	calls := []func(context.Context) (*client.Lease, error){
+		k.waits(), k.waits(client.IfExists()), k.waits(client.InBundle("label")),
+		func(ctx context.Context) (*client.Lease, error) { return k.Request(ctx, "east/a") },
+	}
+	lease, err := calls[random.IntN(len(calls))](bounded)
+	switch {
+	case err != nil:
+		assert.True(k.t, impatient || bounded.Err() == nil, "a patient call was never served: %v", err)
+	case random.IntN(8) == 0:
+		_ = lease.Delete(ctx)
+	default:
+		_ = lease.Release(ctx)
+	}
 }
