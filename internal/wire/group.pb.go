@@ -1441,6 +1441,17 @@ type Heartbeat struct {
 	Copying uint64 `protobuf:"varint,52,opt,name=copying,proto3" json:"copying,omitempty"`
 	// The sender's disk is used up, or has lately had no room for a copy of the state.
 	Exhausted bool `protobuf:"varint,53,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// The sender's clock; the newest such reading of the receiver's that it has had; and how long ago that came.
+	SentMs uint64 `protobuf:"varint,80,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
+	EchoMs uint64 `protobuf:"varint,81,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	HeldMs uint32 `protobuf:"varint,82,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	// The sender leads, and commits slowly. If it names successors, it has given way to them.
+	Slow       bool     `protobuf:"varint,83,opt,name=slow,proto3" json:"slow,omitempty"`
+	Successors []string `protobuf:"bytes,84,rep,name=successors,proto3" json:"successors,omitempty"`
+	// How long the sender would take over a commit as leader, or zero if it should not be asked to.
+	CommitMs uint32 `protobuf:"varint,85,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// How long it did take, if it has lately given way for that.
+	LedSlowlyMs uint32 `protobuf:"varint,86,opt,name=led_slowly_ms,json=ledSlowlyMs,proto3" json:"led_slowly_ms,omitempty"`
 	// The sender's high-water mark of the receiver.
 	HighWater     *HighWater `protobuf:"bytes,90,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1713,6 +1724,55 @@ func (x *Heartbeat) GetExhausted() bool {
 		return x.Exhausted
 	}
 	return false
+}
+
+func (x *Heartbeat) GetSentMs() uint64 {
+	if x != nil {
+		return x.SentMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHeldMs() uint32 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSuccessors() []string {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetCommitMs() uint32 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetLedSlowlyMs() uint32 {
+	if x != nil {
+		return x.LedSlowlyMs
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetHighWater() *HighWater {
@@ -3333,7 +3393,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\x9c\b\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xdc\t\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3372,7 +3432,16 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
 	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
-	"\texhausted\x185 \x01(\bR\texhausted\x126\n" +
+	"\texhausted\x185 \x01(\bR\texhausted\x12\x17\n" +
+	"\asent_ms\x18P \x01(\x04R\x06sentMs\x12\x17\n" +
+	"\aecho_ms\x18Q \x01(\x04R\x06echoMs\x12\x17\n" +
+	"\aheld_ms\x18R \x01(\rR\x06heldMs\x12\x12\n" +
+	"\x04slow\x18S \x01(\bR\x04slow\x12\x1e\n" +
+	"\n" +
+	"successors\x18T \x03(\tR\n" +
+	"successors\x12\x1b\n" +
+	"\tcommit_ms\x18U \x01(\rR\bcommitMs\x12\"\n" +
+	"\rled_slowly_ms\x18V \x01(\rR\vledSlowlyMs\x126\n" +
 	"\n" +
 	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +

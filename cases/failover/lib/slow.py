@@ -1,4 +1,6 @@
 """Slow disks and narrow links for the fleet of wan.py."""
+from typing import Callable
+
 from wan import *
 
 
@@ -9,10 +11,42 @@ def slow_disk(f: Fleet, site: str, seconds: float) -> sp.Popen:
                      "-e", f"inject={calls}:delay_exit={int(seconds * 1e6)}"], stderr=sp.DEVNULL)
 
 
-def narrow(f: Fleet, site: str, mbit: float, inward: bool = False) -> None:
-    """Limits the link out of a site, or into it. It queues for 100 ms at most."""
-    shaper = f"root tbf rate {int(mbit * 1000)}kbit burst 16k latency 100ms"
+def narrow(f: Fleet, site: str, mbit: float, inward: bool = False, queue_ms: int = 100) -> None:
+    """Limits the link out of a site, or into it. It queues for so long at most."""
+    shaper = f"root tbf rate {int(mbit * 1000)}kbit burst 16k latency {queue_ms}ms"
     if inward:
         sh(f"tc qdisc replace dev v{list(f.ip).index(site)} {shaper}")
     else:
         sh(f"tc qdisc replace dev eth0 {shaper}", f.inside[site])
+
+
+def lengthen(f: Fleet, site: str, ms: int) -> None:
+    """The link of a site adds so much each way, also within its region, and loses nothing."""
+    print(f"{list(f.ip).index(site)}:{ms}", file=f.wide.stdin, flush=True)
+    for n, other in enumerate(f.ip):
+        sh(f"ip rule add pref 50 iif v{n} to {'10.0.0.0/8' if other == site else f.ip[site]} lookup 7")
+
+
+def owners_beside_slow_leader(impair: Callable[[Fleet, str], None], size: int) -> None:
+    """Three controllers at other sites of a leader's region write 60 values a second to its cell, whose other voters are sound."""
+    f = Fleet((4, 2, 2))
+    leader, voters = f.cell("r0-s0/k")
+    site = voters[1] if CONTROL else leader
+    owners = {s: f.controller(s, s, write=size, pause="1s") for s in f.region(0) if s != site}
+    for s, owner in owners.items():
+        owner.take(*(f"r0-s0/{s}-{i}" for i in range(20)))
+    sleep(5)
+    need(f.json("locate", "r0-s0/k").get("leader") == leader, "the leader changed before the fault")
+    began = now()
+    impair(f, site)
+    sleep(30)
+    over, gaps = now(), []
+    for s, owner in owners.items():
+        print(s, "saw:", owner.story(began))
+        for key in owner.keys("working"):
+            times = [began, *(e["at"] for e in owner.seen("written", began, key)), over]
+            gaps += [(b - a, b - began) for a, b in zip(times, times[1:])]
+    lost = sum(len(owner.seen("lost")) for owner in owners.values())
+    later = max(gap for gap, ended in gaps if ended > 15)
+    print("the leader was", leader, "and is", f.json("locate", "r0-s0/k").get("leader"))
+    verdict(lost or later > 2, f"leases lost: {lost}; longest with no write: {max(gaps)[0]:.1f} s, and after the first 15 s {later:.1f} s")

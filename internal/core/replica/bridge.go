@@ -14,7 +14,7 @@ func (r *Replica) exchanges(p *peer) bool { return r.hears(p) && p.heartbeat.Hea
 
 // misses reports whether the link to a peer has failed. A starved replica's heartbeats are often late, so it waits longer to say so.
 func (r *Replica) misses(p *peer) bool {
-	return !r.exchanges(p) && (!r.Starved || r.now-p.exchangedAt >= suspectAfter+starvedPatience)
+	return !r.exchanges(p) && (!r.Starved || r.now-p.exchangedAt >= suspectAfter+r.ownDelay())
 }
 
 // moreMissed is how many more of the voters a peer misses than this replica does.

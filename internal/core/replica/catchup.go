@@ -11,7 +11,7 @@ import (
 // pacing is how a leader fares. When a region returns, every leader has a backlog for its voters
 // there. Sent at full speed from machines that are already full, it starves the renewals on them.
 type pacing struct {
-	until time.Duration
+	strainedAt time.Duration
 	// rate is the log's recent growth in bytes a second, and volume the replica's at the last tick.
 	rate, volume int
 }
@@ -28,7 +28,7 @@ type catchUp struct {
 func (r *Replica) notePace(elapsed time.Duration) {
 	s := &r.pacing
 	if r.Strained() {
-		s.until = r.now + strainedFor
+		s.strainedAt = r.now
 	}
 	s.rate, s.volume = (3*s.rate+int(float64(r.volume-s.volume)/elapsed.Seconds()))/4, r.volume
 }
@@ -40,7 +40,7 @@ func (r *Replica) planCatchUp(quorate bool) {
 		if !lags || !r.hears(p) || p.keptUpAt == 0 {
 			p.keptUpAt = r.now
 		}
-		p.paced = lags && quorate && r.now < r.pacing.until && r.now-p.keptUpAt < pacedFor
+		p.paced = lags && quorate && r.now-r.pacing.strainedAt < strainedFor && r.now-p.keptUpAt < pacedFor
 	}
 }
 

@@ -21,9 +21,13 @@ func (r *Replica) clogged(p *peer) bool {
 	return p.watched && r.now-p.provenAt > cloggedAfter+r.ownDelay()
 }
 
-// ownDelay is how much of a wait may be this replica's own doing, or its leader's.
+// ownDelay is how much of a wait may be this replica's own doing, or its leader's. One whose own node is held up
+// for longer than it would give a leader cannot ask better of any: held up for 2.1 s, it waits 7 s in place of 4.
 func (r *Replica) ownDelay() time.Duration {
-	if r.Starved || r.LeaderStarved() {
+	switch {
+	case r.Starved:
+		return starvedPatience + min(slowerBy*max(r.Longest-suspectAfter, 0), 2*starvedPatience)
+	case r.LeaderStarved():
 		return starvedPatience
 	}
 	return 0

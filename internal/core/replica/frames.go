@@ -94,7 +94,7 @@ func (r *Replica) noteAsker(c caller) {
 
 // announceLeader spares the sites that wait for an election the time until their next ping.
 func (r *Replica) announceLeader() {
-	s, leader := &r.streams, r.Leader()
+	s, leader := &r.streams, r.named()
 	if leader == s.leader && r.identity.Term == s.term {
 		return
 	}

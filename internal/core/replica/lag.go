@@ -26,7 +26,7 @@ func (r *Replica) noteLag() {
 			known, informed = max(known, p.heartbeat.Applied), informed || p.heartbeat.Leading
 		}
 	}
-	switch timely := !r.overdue(r.now-l.since, lagAfter); {
+	switch timely := !r.overdue(r.now-l.since, lagAfter+r.ownDelay()); {
 	case r.role == raft.StateLeader:
 		*l = lag{since: r.now, keepsUp: true}
 	case !informed:

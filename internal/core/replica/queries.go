@@ -247,7 +247,7 @@ func (r *Replica) unpark(topic string, answered func(*parkedQuery) bool) {
 // leaving reports whether those who wait here for news should go elsewhere: the replica is leaving
 // its group, is behind it, or is cut off from it.
 func (r *Replica) leaving() bool {
-	return r.resigned || !r.seated() || r.stalled() || r.behind() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter
+	return r.resigned || !r.seated() || r.stalled() || r.behind() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter+r.ownDelay()
 }
 
 func (r *Replica) expireQueries() {
@@ -260,7 +260,7 @@ func (r *Replica) expireQueries() {
 			return false
 		}
 		// The batch keeps its number, so an answer that is only slow still serves it.
-		if batch.term == r.identity.Term && r.hasLeader() && r.now-batch.reads[0].since < readTimeout {
+		if batch.term == r.identity.Term && r.hasLeader() && r.now-batch.reads[0].since < readTimeout+r.ownDelay() {
 			batch.askedAt, q.overdue = r.now, q.overdue || batch.index == 0
 			return false
 		}
@@ -268,7 +268,7 @@ func (r *Replica) expireQueries() {
 		return true
 	})
 	q.unasked = slices.DeleteFunc(q.unasked, func(read *read) bool {
-		if waited := r.now - read.since; waited < leaderWait || waited < readTimeout && r.hasLeader() {
+		if waited := r.now - read.since; waited < leaderWait+r.ownDelay() || waited < readTimeout+r.ownDelay() && r.hasLeader() {
 			return false
 		}
 		q.reads--

@@ -104,7 +104,7 @@ func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest, sal
 func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *wire.Reply {
 	reply := &wire.Reply{
 		Id: c.id, Group: uint64(r.Group), Outcome: outcome, Body: body,
-		Leader: r.Leader(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
+		Leader: r.named(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
 		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.ownDelay() > 0,
 	}
 	if r.noteHold(reply); r.role == raft.StateLeader {

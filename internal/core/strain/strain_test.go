@@ -48,3 +48,12 @@ func TestOverloadEndsWhenItsCauseDoes(t *testing.T) {
 	require.True(t, p.run(time.Minute, time.Second).Starved)
 	require.False(t, p.run(recoveredAfter, 0).Strained())
 }
+
+func TestALongStallDoesNotPassForARecovery(t *testing.T) {
+	p := &process{timers: 1}
+	require.True(t, p.run(time.Second, 200*time.Millisecond).Starved)
+	require.True(t, p.Read(p.now+10*time.Second).Starved)
+	reading := p.run(time.Millisecond, 12*time.Second)
+	require.True(t, reading.Starved)
+	require.Equal(t, 12*time.Second, reading.Longest)
+}

@@ -81,7 +81,7 @@ func (n *network) delay(from, to *site) time.Duration {
 	if from == to {
 		return 0
 	}
-	return max(localRoundTrip, n.roundTrips[from.region][to.region])/2 + n.w.between(0, n.w.jitter)
+	return max(localRoundTrip, n.roundTrips[from.region][to.region])/2 + n.w.between(0, n.w.jitter) + from.linkDelay + to.linkDelay
 }
 
 func (n *network) lost(p packet) bool {

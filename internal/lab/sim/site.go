@@ -31,6 +31,8 @@ type site struct {
 	// bulkRate, if set, is how many bytes of snapshots reach the site in a second. Its link is busy until bulkUntil.
 	bulkRate  int
 	bulkUntil time.Duration
+	// linkDelay is what the site's link adds to every message, each way.
+	linkDelay time.Duration
 	// savesStall holds up the writes of the state alone.
 	savesStall bool
 	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.

@@ -46,7 +46,7 @@ func govern(ctx context.Context, awaited func() bool) {
 	timer := time.NewTimer(sleep.ToBeat(period))
 	defer timer.Stop()
 	used, usedAt, wideUntil := processorTime(), time.Now(), time.Time{}
-	for most > 1 {
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -59,7 +59,8 @@ func govern(ctx context.Context, awaited func() bool) {
 			used, usedAt = processorTime(), time.Now()
 			Woke(usedAt.Sub(due))
 			// A starved process cannot get that share. If all such took more threads, none would gain, so only those do that others wait for.
-			if awaited() && Strain().Starved || float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
+			// One that is wide stays so, since it may have been too slow to say that it serves.
+			if (awaited() || runtime.GOMAXPROCS(0) > 1) && Strain().Starved || float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
 				Widen()
 			} else if usedAt.After(wideUntil) {
 				runtime.GOMAXPROCS(1)

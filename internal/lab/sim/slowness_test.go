@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// keepWriting has an owner write five times a second, and fails if it loses its lease.
+func (s scene) keepWriting(owner *controller, length time.Duration, each func()) {
+	h := owner.holding(key)
+	for until := s.now + length; s.now < until; s.runFor(200 * time.Millisecond) {
+		require.Same(s.t, h, owner.holding(key))
+		owner.write(false, h)
+		each()
+	}
+}
+
+func TestALeaderWithASlowLinkGivesWayAndGetsNothingBackUntilItIsWell(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		script(t, func(s scene) {
+			s.runFor(10 * time.Second)
+			owner, _ := s.owner("A2", 0)
+			slow := s.cell.leader()
+			slow.linkDelay = delay
+			s.keepWriting(owner, 4*time.Second, func() {})
+			next := s.cell.leader()
+			require.NotNil(t, next, delay)
+			require.NotSame(t, slow, next, delay)
+			s.keepWriting(owner, 90*time.Second, func() { require.NotSame(t, slow, s.cell.leader(), delay) })
+			slow.linkDelay = 0
+			s.await(time.Minute, "the first voter's return", func() bool { return s.cell.leader() == slow })
+		})
+	}
+}
+
+func TestALeaderStaysWhenEveryLinkIsAsSlow(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(10 * time.Second)
+		leader := s.cell.leader()
+		term := leader.members[0].core.Term()
+		for _, site := range s.sites {
+			site.linkDelay = 200 * time.Millisecond
+		}
+		s.runFor(time.Minute)
+		require.Equal(t, term, leader.members[0].core.Term())
+	})
+}
+
+func TestALeaderStaysThroughPausesAndBlips(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(10 * time.Second)
+		owner, _ := s.owner("A2", 0)
+		leader := s.cell.leader()
+		term := leader.members[0].core.Term()
+		for range 5 {
+			s.pauseSite(leader, 700*time.Millisecond)
+			s.keepWriting(owner, 3*time.Second, func() {})
+			s.after(700*time.Millisecond, s.network.split([]*site{leader}, s.sites))
+			s.keepWriting(owner, 3*time.Second, func() {})
+		}
+		require.Equal(t, term, leader.members[0].core.Term())
+	})
+}
+
+// Every node is starved, and so every part waits its longest.
+func TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime(t *testing.T) {
+	for _, lost := range [][]string{{"A1"}, {"A1", "A2"}} {
+		script(t, func(s scene) {
+			s.runFor(10 * time.Second)
+			owner, _ := s.owner("A2", 0)
+			waiter, leader := s.waiter("C2"), s.cell.leader()
+			for i, site := range s.sites {
+				var pause func()
+				pause = func() {
+					s.pauseSite(site, 300*time.Millisecond)
+					s.after(500*time.Millisecond+time.Duration(i)*7*time.Millisecond, pause)
+				}
+				pause()
+			}
+			s.runFor(20 * time.Second)
+			require.True(t, leader.members[0].core.Leading())
+			require.True(t, leader.members[0].core.Starved)
+			require.False(t, waiter.holds(key))
+			owner.die()
+			for _, site := range s.at(lost...) {
+				site.crash()
+			}
+			began := s.now
+			s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+			t.Log(lost, s.now-began)
+		})
+	}
+}
