@@ -165,6 +165,9 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	}
 	if leader := g.voter(g.leader); news && leader != nil {
 		leader.unfit, leader.restUntil, g.stream.window = false, time.Time{}, firstWindow
+		if !g.fruitlessSince.IsZero() && now.Sub(g.fruitlessSince) > lapseAfter {
+			g.stream.ramp.begin()
+		}
 	}
 	if reply.Leader == site && (reply.Status != nil || reply.Sequence != 0) {
 		g.stream.window = int(min(reply.Window, maxWindow))

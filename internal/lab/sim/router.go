@@ -55,7 +55,11 @@ func (r *router) with(change func()) {
 			r.armed = due
 			s.after(due.Sub(now), func() {
 				if r.armed.Equal(due) {
-					r.with(func() { r.armed = time.Time{} })
+					r.with(func() {
+						s.gauge.Woke(due.Sub(instant(0)), s.clock())
+						r.core.SetStrain(s.gauge.Read(s.clock()))
+						r.armed = time.Time{}
+					})
 				}
 			})
 		}

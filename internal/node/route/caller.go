@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/node/threads"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func NewCaller(config Config) *Caller {
 		Site: config.Site, Network: ports{c}, Map: config.Table, Surroundings: ports{c},
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), PushBytes: int(budget.Bytes(budget.ClientWrites) / 8),
 	})
-	c.timer = time.AfterFunc(time.Hour, func() { c.with(func() { c.armed = time.Time{} }) })
+	c.timer = time.AfterFunc(time.Hour, func() { c.with(c.wake) })
 	c.timer.Stop()
 	config.Network.Handle(transport.KindReply, func(from string, payload []byte) {
 		if reply := new(wire.Reply); reply.UnmarshalVTUnsafe(payload) == nil {
@@ -58,6 +59,15 @@ func NewCaller(config Config) *Caller {
 	config.Network.Handle(transport.KindProxy, func(from string, payload []byte) { c.with(func() { c.core.Proxy(from, payload) }) })
 	config.Network.Handle(transport.KindBreak, func(site string, _ []byte) { c.with(func() { c.core.Broke(site) }) })
 	return c
+}
+
+// wake is the change that the timer makes.
+func (c *Caller) wake() {
+	if late := time.Since(c.armed); late >= 0 && !c.armed.IsZero() {
+		threads.Woke(late)
+	}
+	c.armed = time.Time{}
+	c.core.SetStrain(threads.Strain())
 }
 
 // with makes a change to the core, and runs the callbacks once the lock is free.
