@@ -142,8 +142,11 @@ func (s *Session) renewAsGuest(ctx context.Context, h host, second *neighbour) {
 	go func() {
 		defer cancel()
 		for response, err := stream.Recv(); err == nil; response, err = stream.Recv() {
-			unanswered.Store(0)
+			waiting := unanswered.Swap(0)
 			s.mu.Lock()
+			if waiting > 0 && waiting <= neighbourAfter {
+				s.guestAnsweredAt = time.Now()
+			}
 			known := s.attached.Load()
 			for _, confirmation := range response.Confirmations {
 				s.confirm(confirmation)
