@@ -90,7 +90,7 @@ func (c *Cell) brief() {
 		c.shifted = shifted
 		w.voter.Outwait(shifted)
 	}
-	w.voter.SetLeaderStarved(c.LeaderStarved())
+	w.voter.SetLeaderStarved(c.LeaderStarved() || c.Starved)
 	if c.Commits() {
 		c.committingAt = c.now
 	} else if c.now-c.committingAt > replica.HeardFor {

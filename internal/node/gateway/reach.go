@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/node/threads"
 )
 
 const (
@@ -59,6 +60,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	r, again := &g.reach, upkeepPeriod
 	// A node that has not run has not asked, and cannot blame the way.
 	late := !r.lookedAt.IsZero() && now.Sub(r.lookedAt) > upkeepPeriod*3/2
+	starved := threads.Strain().Starved
 	askAfter, pressed := probeAfter, slices.ContainsFunc(sessions, (*session).hasLongTTL)
 	if pressed {
 		askAfter, again = probeSoonAfter, worriedPeriod
@@ -90,6 +92,9 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 			}
 			since := r.cutAt[way.Group]
 			verdict, behind := r.judge(way, best, now, !late || !since.IsZero())
+			if verdict == liveness.WayCut && starved {
+				verdict = liveness.WaySlow
+			}
 			if verdict == liveness.WayCut {
 				cutAt[way.Group] = cmp.Or(since, now)
 			}
@@ -169,13 +174,16 @@ func (s *session) ownWay(renewal *kestrelv1.RenewRequest) (liveness.Way, []group
 func (s *session) wayOf(renewal *kestrelv1.RenewRequest) liveness.Way {
 	switch {
 	case renewal.Stalled:
-		return liveness.WayCut
 	case renewal.Slow:
 		return liveness.WaySlow
-	case s.guest.Load() && !renewal.NodeWorks:
-		return liveness.WayCut
+	case !s.guest.Load() || renewal.NodeWorks:
+		return liveness.WayWell
 	}
-	return liveness.WayWell
+	if threads.Strain().Starved {
+		// What has not come may be in its own sockets, so a starved node calls nothing cut.
+		return liveness.WaySlow
+	}
+	return liveness.WayCut
 }
 
 // cellsOf lists the cells for which [session.wayOf] holds, or none if it does for all.
