@@ -46,6 +46,7 @@ The earlier fix had rejected this rule, for fear that it would stall the loss of
 A cell that has nothing to do with the loss, and has no majority, must return or be given up too. Each live cell commits one entry for up to 2,048 homes, and keeps a few bytes for each. That is not measured in a large fleet.
 A move no longer commits to a parent, and needs none unless its target is empty. A frozen copy whose target is retired is served by the recovery, and no longer by its own cell's guess.
 Gone are the notes, the flag, the doubts, the proofs of arrivals and the order among waiting cells. Old entries with notes still apply, and raise the map's version as they did.
+A recovery that 0.5.0 had left with one home half filled was finished after the upgrade, with all 400 records (one run).
 
 ## Checks
 
@@ -55,6 +56,16 @@ Steps are late, lost and repeated, surveys are not of one moment, and a survivor
 - **It found a livelock** in the first version, in 1 of about 3,000 seeds. One recovery had a copy, the other had lost the home, and each took a new floor to get above the other's bar: 31 floors in that run, of a generation's 500.
 - **The first fix was wrong:** a recovery without a copy yielded to *any* higher bar, and so also to that of an `open-home` that had been interrupted. The home stayed unserved, within 60 seeds.
 - 20,000 seeds now pass: 15,726 end served after one or more recoveries, 2,506 closed with no copy, and 1,768 need none.
+
+| Planted bug | First run that fails |
+|---|---|
+| The cells are only read | 14th |
+| An answer that the home is served leaves its epoch | 204th |
+| The bar stops no restore; no install; no thaw | 696th; 728th; 1,289th, which is past the default 1,000 |
+| No new floor after a later retirement | None of 4,000 |
+| The revision is ignored; frozen copies are left | None of 2,000, in the first version |
+
+The tables in `takeover_test.go` and `bar_test.go` have rows for those that the runs miss.
 
 On real processes, `TestRecoveryInMidMove` found one more. A home that was served again from its frozen copy stayed frozen in its next move, since the cell's leader drove one move for each home,
 and the old driver still waited for the lost target. It now drives one for each epoch.
@@ -71,4 +82,4 @@ Their disks and every message that they get are the same. The third promise dema
 | Revoke their certificates | The list cannot cross the cut either, to them or to their controllers |
 
 Only something done at those machines tells the histories apart. So wiping is a numbered step of the plan, and the command ends by naming the sites that are still to be wiped: those that may have a replica and do not answer.
-A repeat drops each that has since answered without one. `cases/restore/retired-cell-starts-cut-off` does what the command says.
+A repeat drops each that has since answered without one. `cases/restore/retired-cell-starts-cut-off` does what the command says, and nothing is granted. Without the wipe, the retired cell granted fence 2 (one run each).
