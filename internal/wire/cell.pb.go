@@ -4988,7 +4988,9 @@ type SavedCell struct {
 	// The latest calls that were sent more than once, oldest first, with only their `call` and highest `attempt`.
 	RepeatedDrains []*Drain `protobuf:"bytes,15,rep,name=repeated_drains,json=repeatedDrains,proto3" json:"repeated_drains,omitempty"`
 	// How often an operator has ordered a site off duty, or back.
-	DutyOrders    uint64 `protobuf:"varint,18,opt,name=duty_orders,json=dutyOrders,proto3" json:"duty_orders,omitempty"`
+	DutyOrders uint64 `protobuf:"varint,18,opt,name=duty_orders,json=dutyOrders,proto3" json:"duty_orders,omitempty"`
+	// How many records of ended sessions the last deal has left.
+	PassedOver    uint64 `protobuf:"varint,19,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5117,6 +5119,13 @@ func (x *SavedCell) GetRepeatedDrains() []*Drain {
 func (x *SavedCell) GetDutyOrders() uint64 {
 	if x != nil {
 		return x.DutyOrders
+	}
+	return 0
+}
+
+func (x *SavedCell) GetPassedOver() uint64 {
+	if x != nil {
+		return x.PassedOver
 	}
 	return 0
 }
@@ -6249,7 +6258,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\foverreaching\x18\" \x01(\bR\foverreaching\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xe4\x03\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x85\x04\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -6266,7 +6275,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\fdrains_known\x18\x0e \x01(\bR\vdrainsKnown\x12<\n" +
 	"\x0frepeated_drains\x18\x0f \x03(\v2\x13.kestrel.wire.DrainR\x0erepeatedDrains\x12\x1f\n" +
 	"\vduty_orders\x18\x12 \x01(\x04R\n" +
-	"dutyOrders\"Z\n" +
+	"dutyOrders\x12\x1f\n" +
+	"\vpassed_over\x18\x13 \x01(\x04R\n" +
+	"passedOver\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

@@ -4987,6 +4987,13 @@ func (m *SavedCell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedOver != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOver))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.DutyOrders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DutyOrders))
 		i--
@@ -7360,6 +7367,9 @@ func (m *SavedCell) SizeVT() (n int) {
 	}
 	if m.DutyOrders != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DutyOrders))
+	}
+	if m.PassedOver != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOver))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19633,6 +19643,25 @@ func (m *SavedCell) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DutyOrders |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOver", wireType)
+			}
+			m.PassedOver = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOver |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -32324,6 +32353,25 @@ func (m *SavedCell) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DutyOrders |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOver", wireType)
+			}
+			m.PassedOver = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOver |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

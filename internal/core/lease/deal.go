@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -69,8 +70,8 @@ func (s *State) deal(named *wire.Deal) {
 		}
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(c *session) bool { return c.records.Len() == 0 })
-	for _, c := range s.ended {
-		c.passedOver = true
+	if s.format >= replica.Format060 {
+		s.saved.PassedOver = uint64(s.ofEndedSessions())
 	}
 	for _, name := range slices.Sorted(maps.Keys(dealers)) {
 		if p := s.pools[name]; p != nil && budget > 0 && !onlySettle {
@@ -257,23 +258,25 @@ func (s *State) choose(heirs []heir, lot []*record, keeper *session) *session {
 // Backlog counts the records that need a deal even if it names no heir, since their owner has ended or
 // they are contested, and the others that wait for an heir.
 func (s *State) Backlog() (unsettled, orphans int) {
-	for _, c := range s.ended {
-		unsettled += c.records.Len()
-	}
+	unsettled = s.ofEndedSessions()
 	for _, p := range s.pools {
 		orphans += p.orphans.Len()
 	}
 	return unsettled + s.contested.Len(), orphans - s.contested.Len()
 }
 
+// ofEndedSessions counts the records that still name a session which has ended.
+func (s *State) ofEndedSessions() (records int) {
+	for _, c := range s.ended {
+		records += c.records.Len()
+	}
+	return records
+}
+
 // waiting counts the records that a deal has left without an owner. Those of a session that has just
 // closed do not wait yet: the next entry frees them, or finds their heir.
 func (s *State) waiting() (records int) {
-	for _, c := range s.ended {
-		if c.passedOver {
-			records += c.records.Len()
-		}
-	}
+	records = int(min(s.saved.PassedOver, uint64(s.ofEndedSessions())))
 	for _, p := range s.pools {
 		records += p.orphans.Len()
 	}

@@ -26,8 +26,6 @@ type session struct {
 	// described holds the fields of a Session that seldom or never change, since every renewal asks for them.
 	described Session
 	ended     bool
-	// passedOver says that a deal has left some of its records since it ended. It is not saved.
-	passedOver bool
 	// episode is that of its end.
 	episode *episode
 	// records is ordered by position.
