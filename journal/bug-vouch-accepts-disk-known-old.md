@@ -9,6 +9,7 @@
   Counting the disk as empty was rejected: five voters restored from images a moment apart would then each expose the others, and never restart.
 - **A second gain:** if the mark is of the very run that hears it, proof and disk have gone back together, as in a machine restored with its memory. That run gives up its vote.
   The first version did so for any voter behind its mark. After a recovery that really lost entries, such a voter would have changed its identity for ever.
-- **Cost:** about 20 bytes in each heartbeat, and 100 in each write of the log. A log that comes to rest gets a write or two more, unless its disk is slow or short of room.
-- **Limit:** it [proves nothing](impossible-recoveries.md). An image from after the last write that a present voter heard of passes. Followers tell each other every 2 s, and save that within about a second.
+- **Cost:** about 20 bytes in each heartbeat, and 100 in each write of the log. A log that comes to rest gets one write more after 4 s, unless its disk is slow or short of room.
+  The first version waited 1 s, and so wrote twice, and before the log's end had been marked as synced.
+- **Limit:** it [proves nothing](impossible-recoveries.md). An image from after the last write that a present voter heard of passes. Followers tell each other every 2 s, and save that with their next write.
 - **Tests:** the case, `TestNobodyCanVouchForADiskThatPeersKnowToBeOld`, `TestAMachineRestoredWithItsMemoryIsExposedByPeersThatHaveSeenItGoOn`.

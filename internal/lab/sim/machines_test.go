@@ -129,7 +129,7 @@ func TestAMachineRestoredWithItsMemoryIsExposedByPeersThatHaveSeenItGoOn(t *test
 		restored := s.byName["C1"]
 		restored.left = &machine{restored.copyDisk(), restored.marks}
 		s.write(owner, h)
-		s.runFor(4 * time.Second)
+		s.runFor(5 * time.Second)
 		for _, site := range s.at("D1", "E1") {
 			site.crash()
 		}

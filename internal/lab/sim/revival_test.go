@@ -100,7 +100,7 @@ func TestNobodyCanVouchForADiskThatPeersKnowToBeOld(t *testing.T) {
 			restored, survivors := s.byName["C1"], s.at("C1", "D1", "E1")
 			restored.takeBackup()
 			s.write(owner, h)
-			s.runFor(4 * time.Second)
+			s.runFor(5 * time.Second)
 			for _, site := range s.at("D1", "E1") {
 				site.reboot()
 			}
