@@ -25,10 +25,11 @@ check() {
 	fi
 }
 
-# The three long searches run beside the rest, and take up to 3 GB each.
+# The long searches run beside the rest, and take up to 3 GB each.
 check expiry 0 N=3 RESTARTING=1 &
 check recovery 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1 &
 check recovery 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0 &
+check recovery 0 N=3 TERMS=3 STANDS=6 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1 RESEATED=1 &
 searches=$(jobs -p)
 
 for broken in 1 2 3 4; do check expiry $broken N=3 RESTARTING=1; done
@@ -54,7 +55,7 @@ check recovery 0 N=5 FIRST=15 SECOND=31 TERMS=2 STANDS=4 ROLLED=5 WIPED=0 REBOOT
 for broken in 0 14; do check recovery $broken N=5 FIRST=7 SECOND=26 TERMS=2 STANDS=2 ROLLED=2 WIPED=1 REBOOTS=0 LATE=1 APART=4 MAPS=1; done
 for broken in 0 14; do check recovery $broken N=7 FIRST=31 SECOND=98 TERMS=2 STANDS=2 ROLLED=2 WIPED=5 REBOOTS=0 LATE=1 APART=24 MAPS=1; done
 for broken in 0 11 12; do check recovery $broken N=3 TERMS=3 STANDS=7 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1; done
-for broken in 0 13; do check recovery $broken N=3 TERMS=3 STANDS=6 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1 RESEATED=1; done
+check recovery 13 N=3 TERMS=3 STANDS=6 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1 RESEATED=1
 for broken in 0 11; do check recovery $broken N=5 TERMS=3 STANDS=5 ROLLED=16 WIPED=0 REBOOTS=0 PARKED=1 APART=29; done
 check recovery 15 N=5 TERMS=3 STANDS=12 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1
 check voters 0 N=5 FIRST=7 SECOND=13 THIRD=25

@@ -15,7 +15,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Desired: m.Desired, Shortage: r.Shortage(),
 	}
 	status.Trust, status.ExpiryNear = r.trust(), status.Leading && r.steering.expiryNear
-	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && !r.remembers()
+	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && (!r.remembers() || r.allLackCommitted())
 	status.AppliedTerm, status.WentBack = r.appliedTerm, r.wentBack
 	status.LastTerm, status.LastIndex = r.log.last()
 	sites := slices.Clone(m.voterSites)
