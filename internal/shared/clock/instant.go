@@ -13,7 +13,7 @@ type Instant struct{ shifted time.Time }
 
 // Present returns the current Instant.
 func Present() Instant {
-	now, slept := suspends.read()
+	now, slept := suspends().read()
 	return Instant{now.Add(slept)}
 }
 
@@ -31,7 +31,7 @@ func (i Instant) IsZero() bool { return i.shifted.IsZero() }
 
 // Time is the instant as a [time.Time], which is right until the next suspend.
 func (i Instant) Time() time.Time {
-	_, slept := suspends.read()
+	_, slept := suspends().read()
 	return i.shifted.Add(-slept)
 }
 
@@ -43,7 +43,8 @@ const (
 	countGrain = time.Millisecond
 )
 
-var suspends = newSuspendCounter(uncounted)
+// suspends begins with the first Instant, so a program that executes itself again reads no clock before that.
+var suspends = sync.OnceValue(func() *suspendCounter { return newSuspendCounter(uncounted) })
 
 // suspendCounter spares most readings the system calls that tell how long the machine has been suspended.
 type suspendCounter struct {
@@ -67,7 +68,7 @@ func newSuspendCounter(uncounted func() time.Duration) *suspendCounter {
 	return c
 }
 
-// read returns the time, and for how long the machine has been suspended since the process began.
+// read returns the time, and for how long the machine has been suspended since the counter began.
 func (c *suspendCounter) read() (now time.Time, slept time.Duration) {
 	last := c.last.Load()
 	now = time.Now()
