@@ -51,7 +51,9 @@ In the simulator, with the cells' real state machine, at 3,000 sites and 150,000
     go test ./internal/lab/searchsim -run ColdStart -v -sites 600
 
 A site writes at most once a second, at its batch's random phase. One that misses a host reads its list and asks each cell, at intervals that double from 4 s to 5 min. That was not measured under churn.
-Batches no longer carry 8 bytes for each host.
+
+On real processes, 12 sites of 50 hosts sent as many requests to cells in 40 s of calm as under 0.5.0, and none for the inventory. Batches no longer carry 8 bytes for each host.
+With reports of one attribute, that took an ordinary site from 47.5 to 30.9 kB of gossip in that time, and the busiest from 1,160 to 744 kB. One run each.
 
 The code is no shorter: 1,466 lines for the same jobs, and 108 to convert rolls. The review guessed 400, with no outbox and no moves between sites. What has gone is the merging of copies: one log orders all changes of a list.
 
