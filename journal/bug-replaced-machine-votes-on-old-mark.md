@@ -35,7 +35,8 @@ Raft cannot take a vote back. A candidate that holds one from a superseded run t
 | Names in the entry that swaps a site in | Spin's variant 13 |
 | Names with a vote | `TestAVoteTellsItsCandidateOfALaterRun`; Spin's variant 15 |
 
-With the rule the case passes, and Spin holds in 3 and 24 million states with three sites. In 3,000 random runs a site went back to a machine 486 times, and no log split.
+With the rule the case passes, and Spin holds in 3 and 24 million states with three sites, and in 8.7 million with five. Variant 15's size held in 52 million, keeping only their hashes, and is too large for CI.
+In 8,000 random runs a site went back to a machine 1,222 times, and no log split.
 The model has the later run outrank the earlier; only the simulator has it the other way.
 
 ## Costs and limits
