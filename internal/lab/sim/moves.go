@@ -94,9 +94,12 @@ func (m *model) noteRelease(op *wire.Operation) {
 	if r := m.records[release.Key]; release.Unseen && r.pushed && r.sequence == 0 && r.holder == op.Session {
 		m.overtaken = append(m.overtaken, op)
 	}
+	if release.To != "" {
+		m.noteRecall(release.Key)
+	}
 }
 
-// noteRecall follows a revoke that recalls a record with its bundle, for the releases later in the same entry.
+// noteRecall follows a revoke or a handoff that recalls a record with its bundle, for the releases later in the same entry.
 func (m *model) noteRecall(key string) {
 	recalled := m.records[key]
 	for other, r := range m.records {
