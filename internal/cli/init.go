@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -72,7 +73,7 @@ func initCommand() *cobra.Command {
 	fleetDirFlag(command, &dir)
 	command.Flags().StringVar(&options.DataRoot, "data-root", "/var/lib/kestrel", "the `directory` on each site under which its node keeps data")
 	command.Flags().BoolVar(&update, "update", false, "keep the existing cluster, and provision the topology's new sites")
-	command.Flags().BoolVar(&forRestore, "for-restore", false, "replace the cluster with one to restore a backup into, and keep its authority")
+	command.Flags().BoolVar(&forRestore, "for-restore", false, "replace the cluster with one to restore a backup into, and keep its authority if the directory has it")
 	command.MarkFlagsMutuallyExclusive("update", "for-restore")
 	return command
 }
@@ -82,11 +83,23 @@ func describeVoters(fleet *topology.Topology) string {
 }
 
 func initForRestore(out io.Writer, dir provision.Dir, fleet *topology.Topology, options provision.Options) error {
+	_, err := os.Stat(dir.Authority())
+	newAuthority := errors.Is(err, fs.ErrNotExist)
 	former, err := dir.InitForRestore(fleet, options)
-	if errors.Is(err, fs.ErrNotExist) {
+	if newAuthority && errors.Is(err, fs.ErrExist) {
+		return usagef("%s has sites but no authority: bring back %s, or choose an empty --dir", dir, dir.Authority())
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return usagef("--for-restore needs the old cluster's authority in %s: %w", dir.Authority(), err)
 	} else if err != nil {
 		return err
+	}
+	if newAuthority {
+		fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. %s
+%s had no authority, so it has a NEW one: every client needs a new certificate, and the old nodes are not revoked.
+  %s: copy each to its site, then run 'kestrel format' on an empty data directory, and 'kestrel node'
+Every home is closed until 'kestrel restore' has filled it.
+`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), describeVoters(fleet), dir, dir.Site("NAME"))
+		return nil
 	}
 	fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. %s
 Clients keep their certificates; the old nodes' are revoked.

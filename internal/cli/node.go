@@ -9,7 +9,7 @@ import (
 
 	"example.com/kestrel/internal/cli/tether"
 	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/config/provision"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/budget"
@@ -53,19 +53,30 @@ func nodeCommand() *cobra.Command {
 }
 
 func formatCommand() *cobra.Command {
-	return withNodeConfig(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "format",
 		Short: "Prepare the data directory of a site in a new cluster",
-		Long: `Prepare the data directory of a site in a new cluster, so that its node founds the
-cluster's first groups. Do this once, before the node first runs.
+		Long: `Prepare the data directory of a site in a new cluster, so that its node helps to found
+the cluster's first groups. Do this once, before the node first runs. It leaves a record
+beside the site's files, and a site that is formatted again founds nothing.
 
-Never format a site whose disk was lost or replaced. Start its node on the empty
+A site whose disk was lost or replaced needs no format. Start its node on the empty
 directory, and it catches up from the others.`,
-	}, func(command *cobra.Command, cfg *config.Config) error {
-		if err := datadir.Format(cfg.DataDir); err != nil {
+	}
+	anew := command.Flags().Bool("new-cluster", false, "give your word that no cluster has served from these files, whatever they show or if they are read-only")
+	return withNodeConfig(command, func(command *cobra.Command, cfg *config.Config) error {
+		switch joinsBecause, err := provision.Format(cfg, *anew); {
+		case errors.Is(err, provision.ErrNoRecord):
+			return fmt.Errorf("%w. If the folder must stay read-only, pass --new-cluster, and never again for this cluster", err)
+		case err != nil:
 			return err
+		case joinsBecause != "":
+			fmt.Fprintf(command.OutOrStdout(), `Site %s will found nothing, since %s. Its node will join the cluster that exists.
+If every disk of that is lost, run 'kestrel init --for-restore' and restore a backup.
+`, cfg.Site, joinsBecause)
+		default:
+			fmt.Fprintf(command.OutOrStdout(), "Formatted %s for site %s.\n", cfg.DataDir, cfg.Site)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Formatted %s for site %s.\n", cfg.DataDir, cfg.Site)
 		return nil
 	})
 }

@@ -30,9 +30,8 @@ const (
 
 // membership binds a node's disk and its connections to one cluster.
 //
-// The cluster's ID is in the configuration. But sites that are wiped and formatted again found a new
-// cluster under the same ID, so the root also draws an incarnation. A node takes the first that it
-// learns, and keeps it for as long as its disk.
+// The cluster's ID is in the configuration. But copies of the same files can found a second cluster under that ID,
+// so each founding also has an incarnation. A node takes the first that it learns, and keeps it for as long as its disk.
 type membership struct {
 	dataDir string
 	fail    func(error)
@@ -40,6 +39,8 @@ type membership struct {
 	stopping <-chan struct{}
 	// predates says that the site has run 0.3.0, so its clients may have too.
 	predates bool
+	// disk is the ID in the stamp.
+	disk uint64
 
 	mu    sync.Mutex
 	stamp datadir.Stamp
@@ -54,7 +55,17 @@ func inspectDisk(cfg *config.Config) (datadir.Stamp, error) {
 	if err == nil && found == datadir.Unstamped && cfg.Version >= config.StampedVersion {
 		err = datadir.Foreign(cfg.DataDir, "names no cluster, so it is from release 0.3.0 or earlier, but this site's configuration has version 2 and is newer")
 	}
-	return stamp, err
+	if err != nil || !datadir.Formatted(cfg.DataDir) {
+		return stamp, err
+	}
+	// A founder's stamp counts before there is any data: other founders may have agreed on what it says.
+	if kept, found, err := datadir.Inspect(cfg.DataDir, cfg.ClusterID, cfg.Site, datadir.Genesis); err == nil && found == datadir.Stamped {
+		stamp = kept
+	}
+	if stamp.Disk == 0 && found == datadir.Blank {
+		stamp.Disk = rand.Uint64() | 1
+	}
+	return stamp, nil
 }
 
 // Cluster implements transport.Membership.
@@ -127,6 +138,13 @@ func (m *membership) learn(incarnation uint64) {
 	m.save(m.stamp)
 }
 
+// adopt takes the incarnation of a founding if the node has none, and reports whether it is the node's.
+func (n *Node) adopt(incarnation uint64) bool {
+	n.membership.learn(incarnation)
+	n.transport.CutAnonymous()
+	return n.membership.Cluster().Incarnation == incarnation
+}
+
 // stampDisk comes before any data is saved, and so waits for room. A node that has its stamp starts
 // without, since its replicas sync the folder before they open.
 func (m *membership) stampDisk(log *slog.Logger) error {
@@ -160,8 +178,11 @@ func (m *membership) save(stamp datadir.Stamp) {
 	}
 }
 
-// drawIncarnation gives the root's map an incarnation if this node comes to lead a root without one.
+// drawIncarnation gives the root's map an incarnation, in a cluster that release 0.3.0 founded, if this node comes to lead a root without one.
 func (n *Node) drawIncarnation(ctx context.Context) error {
+	if len(n.Maps.Atlas().Root().GetCharters()) > 0 {
+		return nil
+	}
 	leadsRoot := func(status *wire.ReplicaStatus) bool { return status.Leading && group.ID(status.Group) == group.Root }
 	for n.Maps.Atlas().Root().GetIncarnation() == 0 && sleep.For(ctx, sleep.ToBeat(incarnationPeriod)) {
 		if !slices.ContainsFunc(n.Host.Replicas(), leadsRoot) {

@@ -41,11 +41,12 @@ func ReadFounding(cfg *config.Config) ([]*wire.Map, error) {
 }
 
 // startMaps fills the route table and the topology from disk. It needs no other node.
-func (n *Node) startMaps() (err error) {
-	if n.founding, err = ReadFounding(n.Config); err != nil {
+func (n *Node) startMaps() error {
+	founding, err := ReadFounding(n.Config)
+	if err != nil {
 		return err
 	}
-	cache, err := mapcache.Open(n.Config.DataDir, n.Config.ClusterID, n.founding, n.Log)
+	cache, err := mapcache.Open(n.Config.DataDir, n.Config.ClusterID, founding, n.Log)
 	if err != nil {
 		return err
 	}
@@ -54,9 +55,10 @@ func (n *Node) startMaps() (err error) {
 	}
 	news := cache.Watch()
 	n.Maps = mapcache.NewClient(mapcache.NewGossip(n.Site.Name, n.Network, cache, n.Topology), n.Caller)
-	n.origin = newOrigin(n.Topology(), n.Config.LeastVoters(n.Topology()), n.founding)
+	n.origin = newOrigin(n.Topology(), n.Config.LeastVoters(n.Topology()), founding)
+	n.genesis = steward.NewGenesis(n.Site.Name, n.Config.DataDir, n.membership.disk, founding)
 	n.followMaps()
-	n.warnIfGrown()
+	n.warnIfGrown(founding)
 	n.Go("maps", func(ctx context.Context) error {
 		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
 		// with the known ones, until the node has found its cluster.
@@ -90,8 +92,8 @@ func (n *Node) startMaps() (err error) {
 }
 
 // warnIfGrown asks for the upgrade step of a cluster that an earlier release gave more voters than it was founded with.
-func (n *Node) warnIfGrown() {
-	founded, has := directory.Atlas(n.founding).Voters(), n.Maps.Atlas().Voters()
+func (n *Node) warnIfGrown(founding directory.Atlas) {
+	founded, has := founding.Voters(), n.Maps.Atlas().Voters()
 	if founded > 0 && max(founded, n.origin.leastVoters) < has {
 		n.Log.Warn("the cluster has more voters than it was founded with: set voters in node.yaml, so that no disk from before can serve", "voters", has)
 	}
@@ -146,7 +148,7 @@ func (n *Node) startDirectory() error {
 		Site: n.Site.Name, Topology: n.Topology, Network: n.Network, Host: n.Host, Maps: n.Maps, Caller: n.Caller,
 		Prober: probe.New(n.Network, n.Routes, n.Host.Replicas, transport.HasBBR()), Log: n.Log,
 	})
-	n.Steward.Prober.Room = n.Host.Room
+	n.Steward.Prober.Room, n.Steward.Prober.Disk = n.Host.Room, n.membership.disk
 	n.Metrics.MustRegister(n.Steward)
 	n.Network.Handle(transport.KindDirectory, func(from string, payload []byte) {
 		if message := (&wire.DirectoryMessage{}); message.UnmarshalVT(payload) == nil {
@@ -155,10 +157,10 @@ func (n *Node) startDirectory() error {
 			n.Steward.Receive(from, message)
 		}
 	})
-	n.Go("genesis", func(ctx context.Context) error {
-		founding := n.founding
-		n.founding = nil
-		return n.Steward.Genesis(ctx, n.Config.DataDir, founding, n.origin.later, func() bool { return n.membership.Cluster().Incarnation != 0 })
+	n.Go("genesis", func(ctx context.Context) error { return n.genesis.Run(ctx, n.Steward, n.adopt) })
+	n.Go("charters", func(ctx context.Context) error {
+		n.Steward.WriteCharters(ctx, func() uint64 { return n.membership.Cluster().Incarnation })
+		return nil
 	})
 	n.Go("incarnation", n.drawIncarnation)
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })

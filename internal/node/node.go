@@ -25,7 +25,6 @@ import (
 	"example.com/kestrel/internal/node/jsonapi"
 	"example.com/kestrel/internal/node/mapcache"
 	"example.com/kestrel/internal/node/route"
-	"example.com/kestrel/internal/wire"
 )
 
 // parts start in this order and stop in the opposite one. A part registers its services, handlers
@@ -82,7 +81,7 @@ type Node struct {
 	ports      ports
 	codec      gateway.Codec
 	checks     []readinessCheck
-	founding   []*wire.Map
+	genesis    *steward.Genesis
 	origin     origin
 	topology   atomic.Pointer[topology.Topology]
 }
@@ -122,7 +121,8 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 		lifecycle: lifecycle{failed: make(chan error, 1)},
 	}
 	n.membership = &membership{
-		dataDir: cfg.DataDir, fail: n.Fail, stopping: ctx.Done(), predates: cfg.Version < config.StampedVersion, stamp: stamp, strangers: map[string]bool{},
+		dataDir: cfg.DataDir, fail: n.Fail, stopping: ctx.Done(), predates: cfg.Version < config.StampedVersion,
+		disk: stamp.Disk, stamp: stamp, strangers: map[string]bool{},
 	}
 	n.SetTopology(fleet)
 	defer n.stop()

@@ -13,9 +13,9 @@ import (
 type origin struct {
 	file        *topology.Topology
 	leastVoters int
-	// versions are those of the founding maps, and later lists the file's sites that those lack.
+	// versions are those of the founding maps, and later says that the file has sites which those lack.
 	versions map[uint64]uint64
-	later    []string
+	later    bool
 }
 
 func newOrigin(file *topology.Topology, leastVoters int, founding []*wire.Map) origin {
@@ -28,7 +28,7 @@ func newOrigin(file *topology.Topology, leastVoters int, founding []*wire.Map) o
 	}
 	for site := range file.Sites() {
 		if len(founding) > 0 && !founders[site.Name] {
-			o.later = append(o.later, site.Name)
+			o.later = true
 		}
 	}
 	return o
@@ -41,6 +41,6 @@ func (o origin) outgrown(atlas directory.Atlas) bool {
 		return true
 	}
 	unchanged := func(id uint64) bool { return atlas.Map(group.ID(id)).GetVersion() == o.versions[id] }
-	return len(o.later) > 0 && (unchanged(uint64(group.Root)) ||
+	return o.later && (unchanged(uint64(group.Root)) ||
 		slices.ContainsFunc(atlas.Regions(), func(region *wire.RegionEntry) bool { return unchanged(region.Group) }))
 }

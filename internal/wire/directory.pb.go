@@ -71,7 +71,7 @@ func (x SiteEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteEntry_State.Descriptor instead.
 func (SiteEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type RegionEntry_State int32
@@ -120,7 +120,7 @@ func (x RegionEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionEntry_State.Descriptor instead.
 func (RegionEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type ChangeResult_Code int32
@@ -170,63 +170,7 @@ func (x ChangeResult_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeResult_Code.Descriptor instead.
 func (ChangeResult_Code) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9, 0}
-}
-
-type Echo_Past int32
-
-const (
-	// The site was not asked, or cannot tell yet.
-	Echo_UNKNOWN Echo_Past = 0
-	// It remembers nothing of the group, and will not found it.
-	Echo_BLANK Echo_Past = 1
-	// It has founded the group and nothing more, or waits to.
-	Echo_FOUNDING Echo_Past = 2
-	// It knows that the group has had a leader.
-	Echo_USED Echo_Past = 3
-)
-
-// Enum value maps for Echo_Past.
-var (
-	Echo_Past_name = map[int32]string{
-		0: "UNKNOWN",
-		1: "BLANK",
-		2: "FOUNDING",
-		3: "USED",
-	}
-	Echo_Past_value = map[string]int32{
-		"UNKNOWN":  0,
-		"BLANK":    1,
-		"FOUNDING": 2,
-		"USED":     3,
-	}
-)
-
-func (x Echo_Past) Enum() *Echo_Past {
-	p := new(Echo_Past)
-	*p = x
-	return p
-}
-
-func (x Echo_Past) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Echo_Past) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_directory_proto_enumTypes[3].Descriptor()
-}
-
-func (Echo_Past) Type() protoreflect.EnumType {
-	return &file_wire_directory_proto_enumTypes[3]
-}
-
-func (x Echo_Past) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Echo_Past.Descriptor instead.
-func (Echo_Past) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Map is the whole state of the root quorum or of a region quorum.
@@ -256,7 +200,7 @@ type Map struct {
 	// The root decides these, and a region lists its own once it has let go of them. A region also
 	// lists the cells that it gave up creating.
 	Retired []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
-	// In the root's map: drawn once, so that it tells apart clusters founded from the same files.
+	// In the root's map: set once, so that it tells apart clusters founded from the same files.
 	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// In the root's map: the homes were founded closed, and no restore has added all the old cluster's yet.
 	AwaitsRestore bool `protobuf:"varint,31,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
@@ -265,7 +209,9 @@ type Map struct {
 	// In the root's map: the clusters that this one replaces have used at least so many generations.
 	SpentGenerations uint32 `protobuf:"varint,33,opt,name=spent_generations,json=spentGenerations,proto3" json:"spent_generations,omitempty"`
 	// In the root's map: the commits that the last change of the fleet's sites may still make.
-	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	Turn []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	// In the root's map of a cluster that 0.6.0 or later has founded: one for each first group but the root.
+	Charters      []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +365,67 @@ func (x *Map) GetTurn() []*MapVersion {
 	return nil
 }
 
+func (x *Map) GetCharters() []*Charter {
+	if x != nil {
+		return x.Charters
+	}
+	return nil
+}
+
+// Charter names the disks on which one of a cluster's first groups is founded. It is written once.
+type Charter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Empty until the root has heard from each founder.
+	Disks         []uint64 `protobuf:"fixed64,2,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charter) Reset() {
+	*x = Charter{}
+	mi := &file_wire_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charter) ProtoMessage() {}
+
+func (x *Charter) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charter.ProtoReflect.Descriptor instead.
+func (*Charter) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Charter) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Charter) GetDisks() []uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
 type MapVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -429,7 +436,7 @@ type MapVersion struct {
 
 func (x *MapVersion) Reset() {
 	*x = MapVersion{}
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +448,7 @@ func (x *MapVersion) String() string {
 func (*MapVersion) ProtoMessage() {}
 
 func (x *MapVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +461,7 @@ func (x *MapVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapVersion.ProtoReflect.Descriptor instead.
 func (*MapVersion) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+	return file_wire_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MapVersion) GetGroup() uint64 {
@@ -500,7 +507,7 @@ type RetiredCell struct {
 
 func (x *RetiredCell) Reset() {
 	*x = RetiredCell{}
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +519,7 @@ func (x *RetiredCell) String() string {
 func (*RetiredCell) ProtoMessage() {}
 
 func (x *RetiredCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +532,7 @@ func (x *RetiredCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCell.ProtoReflect.Descriptor instead.
 func (*RetiredCell) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{2}
+	return file_wire_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetiredCell) GetGroup() uint64 {
@@ -616,7 +623,7 @@ type Quorum struct {
 	CommittedIndex uint64 `protobuf:"varint,91,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
 	// The voters that the parent asks for, the preferred leader first.
 	Desired []string `protobuf:"bytes,4,rep,name=desired,proto3" json:"desired,omitempty"`
-	// The voters may still found the group. It is given nothing to keep until this is cleared.
+	// The voters may still found the group. It is given nothing to keep until this is cleared, once all its desired voters can vote.
 	Creating bool `protobuf:"varint,5,opt,name=creating,proto3" json:"creating,omitempty"`
 	// The first map of a region quorum that is being created.
 	Founding      *Map `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
@@ -626,7 +633,7 @@ type Quorum struct {
 
 func (x *Quorum) Reset() {
 	*x = Quorum{}
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +645,7 @@ func (x *Quorum) String() string {
 func (*Quorum) ProtoMessage() {}
 
 func (x *Quorum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +658,7 @@ func (x *Quorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quorum.ProtoReflect.Descriptor instead.
 func (*Quorum) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{3}
+	return file_wire_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Quorum) GetGroup() uint64 {
@@ -722,7 +729,7 @@ type HomeEntry struct {
 
 func (x *HomeEntry) Reset() {
 	*x = HomeEntry{}
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +741,7 @@ func (x *HomeEntry) String() string {
 func (*HomeEntry) ProtoMessage() {}
 
 func (x *HomeEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +754,7 @@ func (x *HomeEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeEntry.ProtoReflect.Descriptor instead.
 func (*HomeEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HomeEntry) GetName() string {
@@ -787,7 +794,7 @@ type SiteEntry struct {
 
 func (x *SiteEntry) Reset() {
 	*x = SiteEntry{}
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +806,7 @@ func (x *SiteEntry) String() string {
 func (*SiteEntry) ProtoMessage() {}
 
 func (x *SiteEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +819,7 @@ func (x *SiteEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteEntry.ProtoReflect.Descriptor instead.
 func (*SiteEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SiteEntry) GetName() string {
@@ -880,7 +887,7 @@ type RegionEntry struct {
 
 func (x *RegionEntry) Reset() {
 	*x = RegionEntry{}
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +899,7 @@ func (x *RegionEntry) String() string {
 func (*RegionEntry) ProtoMessage() {}
 
 func (x *RegionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +912,7 @@ func (x *RegionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry.ProtoReflect.Descriptor instead.
 func (*RegionEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionEntry) GetGroup() uint64 {
@@ -955,7 +962,7 @@ type PlacementSettings struct {
 
 func (x *PlacementSettings) Reset() {
 	*x = PlacementSettings{}
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +974,7 @@ func (x *PlacementSettings) String() string {
 func (*PlacementSettings) ProtoMessage() {}
 
 func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +987,7 @@ func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementSettings.ProtoReflect.Descriptor instead.
 func (*PlacementSettings) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlacementSettings) GetSitesPerCell() uint32 {
@@ -1033,13 +1040,14 @@ type Change struct {
 	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
 	// Replaces the map's, unless it is empty.
 	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	Charters      []*Charter    `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1059,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1072,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetVersion() uint64 {
@@ -1193,6 +1201,13 @@ func (x *Change) GetTurn() []*MapVersion {
 	return nil
 }
 
+func (x *Change) GetCharters() []*Charter {
+	if x != nil {
+		return x.Charters
+	}
+	return nil
+}
+
 type ChangeResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ChangeResult_Code      `protobuf:"varint,1,opt,name=code,proto3,enum=kestrel.wire.ChangeResult_Code" json:"code,omitempty"`
@@ -1203,7 +1218,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1230,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1243,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeResult) GetCode() ChangeResult_Code {
@@ -1260,7 +1275,7 @@ type SavedMaps struct {
 
 func (x *SavedMaps) Reset() {
 	*x = SavedMaps{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1287,7 @@ func (x *SavedMaps) String() string {
 func (*SavedMaps) ProtoMessage() {}
 
 func (x *SavedMaps) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1300,7 @@ func (x *SavedMaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMaps.ProtoReflect.Descriptor instead.
 func (*SavedMaps) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedMaps) GetFormat() uint32 {
@@ -1350,7 +1365,7 @@ type DirectoryMessage struct {
 
 func (x *DirectoryMessage) Reset() {
 	*x = DirectoryMessage{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1377,7 @@ func (x *DirectoryMessage) String() string {
 func (*DirectoryMessage) ProtoMessage() {}
 
 func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1390,7 @@ func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMessage.ProtoReflect.Descriptor instead.
 func (*DirectoryMessage) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DirectoryMessage) GetVersions() map[uint64]uint64 {
@@ -1488,8 +1503,8 @@ type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	// Asks for the site's past with the group.
-	Past bool `protobuf:"varint,3,opt,name=past,proto3" json:"past,omitempty"`
+	// Asks for the ID of the site's disk.
+	Disk bool `protobuf:"varint,50,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Asks for a bare echo in a datagram with the same padding.
 	Datagram bool   `protobuf:"varint,4,opt,name=datagram,proto3" json:"datagram,omitempty"`
 	Padding  []byte `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -1503,7 +1518,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1530,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1543,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1545,9 +1560,9 @@ func (x *Probe) GetGroup() uint64 {
 	return 0
 }
 
-func (x *Probe) GetPast() bool {
+func (x *Probe) GetDisk() bool {
 	if x != nil {
-		return x.Past
+		return x.Disk
 	}
 	return false
 }
@@ -1585,8 +1600,9 @@ type Echo struct {
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status *ReplicaStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Whether the site's kernel lets it use BBR.
-	Bbr  bool       `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
-	Past Echo_Past  `protobuf:"varint,4,opt,name=past,proto3,enum=kestrel.wire.Echo_Past" json:"past,omitempty"`
+	Bbr bool `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
+	// The disk's ID, if it was formatted to found the cluster.
+	Disk uint64     `protobuf:"fixed64,50,opt,name=disk,proto3" json:"disk,omitempty"`
 	Room *Echo_Room `protobuf:"bytes,30,opt,name=room,proto3" json:"room,omitempty"`
 	// The site's release.
 	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
@@ -1601,7 +1617,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1629,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1642,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Echo) GetId() uint64 {
@@ -1650,11 +1666,11 @@ func (x *Echo) GetBbr() bool {
 	return false
 }
 
-func (x *Echo) GetPast() Echo_Past {
+func (x *Echo) GetDisk() uint64 {
 	if x != nil {
-		return x.Past
+		return x.Disk
 	}
-	return Echo_UNKNOWN
+	return 0
 }
 
 func (x *Echo) GetRoom() *Echo_Room {
@@ -1702,7 +1718,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1730,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1743,7 @@ func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry_RoundTrip.ProtoReflect.Descriptor instead.
 func (*RegionEntry_RoundTrip) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *RegionEntry_RoundTrip) GetRegion() string {
@@ -1757,7 +1773,7 @@ type Echo_Room struct {
 
 func (x *Echo_Room) Reset() {
 	*x = Echo_Room{}
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1785,7 @@ func (x *Echo_Room) String() string {
 func (*Echo_Room) ProtoMessage() {}
 
 func (x *Echo_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1798,7 @@ func (x *Echo_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo_Room.ProtoReflect.Descriptor instead.
 func (*Echo_Room) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Echo_Room) GetFree() int64 {
@@ -1810,7 +1826,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xaf\x05\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xe2\x05\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1830,7 +1846,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0eawaits_restore\x18\x1f \x01(\bR\rawaitsRestore\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12+\n" +
 	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\x12,\n" +
-	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turnJ\x04\b)\x10*\"<\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x121\n" +
+	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"5\n" +
+	"\aCharter\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
+	"\x05disks\x18\x02 \x03(\x06R\x05disks\"<\n" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
@@ -1894,7 +1914,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\xdc\x05\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\x8f\x06\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1916,7 +1936,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12,\n" +
-	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turnJ\x04\b)\x10*\"\x88\x01\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x121\n" +
+	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
@@ -1953,16 +1974,16 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
-	"\x04past\x18\x03 \x01(\bR\x04past\x12\x1a\n" +
+	"\x04disk\x182 \x01(\bR\x04disk\x12\x1a\n" +
 	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
 	"\apadding\x18\x05 \x01(\fR\apadding\x12.\n" +
 	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\x12\x16\n" +
-	"\x06groups\x18) \x01(\bR\x06groups\"\xa1\x03\n" +
+	"\x06groups\x18) \x01(\bR\x06groups\"\xd0\x02\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
-	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12+\n" +
-	"\x04past\x18\x04 \x01(\x0e2\x17.kestrel.wire.Echo.PastR\x04past\x12+\n" +
+	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12\x12\n" +
+	"\x04disk\x182 \x01(\x06R\x04disk\x12+\n" +
 	"\x04room\x18\x1e \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +
@@ -1971,12 +1992,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x18\n" +
-	"\alargest\x18\x03 \x01(\x03R\alargest\"6\n" +
-	"\x04Past\x12\v\n" +
-	"\aUNKNOWN\x10\x00\x12\t\n" +
-	"\x05BLANK\x10\x01\x12\f\n" +
-	"\bFOUNDING\x10\x02\x12\b\n" +
-	"\x04USED\x10\x03B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\alargest\x18\x03 \x01(\x03R\alargestB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_directory_proto_rawDescOnce sync.Once
@@ -1990,14 +2006,14 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 	return file_wire_directory_proto_rawDescData
 }
 
-var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
 	(ChangeResult_Code)(0),        // 2: kestrel.wire.ChangeResult.Code
-	(Echo_Past)(0),                // 3: kestrel.wire.Echo.Past
-	(*Map)(nil),                   // 4: kestrel.wire.Map
+	(*Map)(nil),                   // 3: kestrel.wire.Map
+	(*Charter)(nil),               // 4: kestrel.wire.Charter
 	(*MapVersion)(nil),            // 5: kestrel.wire.MapVersion
 	(*RetiredCell)(nil),           // 6: kestrel.wire.RetiredCell
 	(*Quorum)(nil),                // 7: kestrel.wire.Quorum
@@ -2024,34 +2040,35 @@ var file_wire_directory_proto_depIdxs = []int32{
 	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	6,  // 7: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
-	8,  // 8: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
-	4,  // 9: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 10: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	18, // 11: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 12: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	7,  // 13: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 14: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 15: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 16: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 17: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 18: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	6,  // 19: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 20: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	2,  // 21: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	19, // 22: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	4,  // 23: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	16, // 24: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	17, // 25: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 26: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	21, // 27: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	3,  // 28: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	20, // 29: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 7: kestrel.wire.Map.charters:type_name -> kestrel.wire.Charter
+	6,  // 8: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
+	8,  // 9: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
+	3,  // 10: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 11: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	18, // 12: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 13: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	7,  // 14: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 15: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 16: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 17: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 18: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	3,  // 19: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	6,  // 20: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 21: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	4,  // 22: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
+	2,  // 23: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	19, // 24: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	3,  // 25: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	16, // 26: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	17, // 27: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 28: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	21, // 29: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	20, // 30: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -2065,8 +2082,8 @@ func file_wire_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   17,
+			NumEnums:      3,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,6 +74,10 @@ type Options struct {
 
 // Init creates a new cluster's files. It refuses a directory that already has an authority or sites.
 func (d Dir) Init(fleet *topology.Topology, options Options) error {
+	return d.create(fleet, directory.Founding(fleet), options)
+}
+
+func (d Dir) create(fleet *topology.Topology, maps []*wire.Map, options Options) error {
 	if err := durable.MkdirAll(string(d)); err != nil {
 		return err
 	}
@@ -85,7 +89,7 @@ func (d Dir) Init(fleet *topology.Topology, options Options) error {
 	if err != nil {
 		return err
 	}
-	return d.found(authority, fleet, directory.Founding(fleet), options)
+	return d.found(authority, fleet, maps, options)
 }
 
 func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
@@ -93,7 +97,13 @@ func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 // InitForRestore creates a new cluster's files under the authority that the directory has, so that
 // clients keep their certificates. They can then call before the restore, so its homes begin closed.
 // It returns the operator's identities for the former clusters, any of which may be the one that still runs.
+// A directory that has no authority gets a new one, and then there are none.
 func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (formerOperators []string, err error) {
+	maps := directory.Founding(fleet)
+	maps[0].AwaitsRestore = true
+	if _, err := os.Stat(d.Authority()); errors.Is(err, fs.ErrNotExist) {
+		return nil, d.create(fleet, maps, options)
+	}
 	authority, lock, err := d.lockAuthority()
 	if err != nil {
 		return nil, err
@@ -106,13 +116,12 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (formerOp
 	if err := errors.Join(err, lock.Close()); err != nil {
 		return nil, err
 	}
-	maps := directory.Founding(fleet)
 	founded, err := fs.Glob(os.DirFS(string(d)), "former/*/"+foundingFile)
 	if err != nil {
 		return nil, err
 	}
 	// Each former cluster but the first was made for a restore, under a generation above the one before.
-	maps[0].AwaitsRestore, maps[0].SpentGenerations = true, uint32(max(len(founded)-1, 0))
+	maps[0].SpentGenerations = uint32(max(len(founded)-1, 0))
 	for _, path := range founded {
 		formerOperators = append(formerOperators, Dir(filepath.Join(string(d), filepath.Dir(path))).Operator())
 	}
@@ -321,11 +330,15 @@ func (d Dir) share(path string) error {
 	return group.Wait()
 }
 
-// link replaces target with a hard link to source.
+// link replaces target with a hard link to source, or with a copy where the file system has no links.
 func link(source, target string) error {
 	temporary := target + "." + rand.Text()
 	if err := os.Link(source, temporary); err != nil {
-		return err
+		content, readErr := os.ReadFile(source)
+		if readErr != nil {
+			return errors.Join(err, readErr)
+		}
+		return durable.WriteFile(target, content, 0o644)
 	}
 	err := os.Rename(temporary, target)
 	// Renaming onto another link to the same file leaves both names.

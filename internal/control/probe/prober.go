@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/shared/release"
@@ -24,8 +26,8 @@ const (
 
 // Prober sends probes and answers them. It is safe for concurrent use.
 type Prober struct {
-	// Past answers AskPast. It is set before the first call of Receive.
-	Past func(group.ID) wire.Echo_Past
+	// Disk answers AskDisks. It is set before the first call of Receive.
+	Disk uint64
 	// Room, if it is set by then, describes the site's disk.
 	Room func() *wire.Echo_Room
 
@@ -68,8 +70,8 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 		if p.Room != nil {
 			echo.Room = p.Room()
 		}
-		if probe.Past {
-			echo.Past = p.Past(group.ID(probe.Group))
+		if probe.Disk {
+			echo.Disk = p.Disk
 		}
 		p.network.Send(from, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
 	}
@@ -85,7 +87,7 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 
 // laneOf spares a group's founders a handshake: they will need a connection for their log anyway.
 func laneOf(probe *wire.Probe) transport.Lane {
-	if probe.Past {
+	if probe.Disk {
 		return transport.LaneLog
 	}
 	return transport.LaneRequest
@@ -96,9 +98,9 @@ func (p *Prober) Probe(ctx context.Context, site string, id group.ID) *wire.Echo
 	return p.ask(ctx, site, &wire.Probe{Group: uint64(id)})
 }
 
-// AskPast returns what a site remembers of a group, which is unknown if it does not answer in time.
-func (p *Prober) AskPast(ctx context.Context, site string, id group.ID) wire.Echo_Past {
-	return p.ask(ctx, site, &wire.Probe{Group: uint64(id), Past: true}).GetPast()
+// AskDisks is like ProbeAll, and the echoes have the IDs of the sites' disks.
+func (p *Prober) AskDisks(ctx context.Context, sites []string) []*wire.Echo {
+	return p.askAll(ctx, sites, &wire.Probe{Disk: true})
 }
 
 // await numbers a probe, and returns where its echo will come.
@@ -222,13 +224,13 @@ func (p *Prober) InspectAll(ctx context.Context, quorums []*wire.Quorum) []Sight
 
 // ProbeAll probes sites at the same time, and returns their echoes in order.
 func (p *Prober) ProbeAll(ctx context.Context, sites []string) []*wire.Echo {
-	return p.askAll(ctx, sites, false)
+	return p.askAll(ctx, sites, &wire.Probe{})
 }
 
 // FindReplicas lists, by group, those of some sites that have a replica, whether or not any map names them.
 func (p *Prober) FindReplicas(ctx context.Context, sites []string) map[group.ID][]string {
 	found := map[group.ID][]string{}
-	for i, echo := range p.askAll(ctx, sites, true) {
+	for i, echo := range p.askAll(ctx, sites, &wire.Probe{Groups: true}) {
 		for _, id := range echo.GetGroups() {
 			found[group.ID(id)] = append(found[group.ID(id)], sites[i])
 		}
@@ -236,11 +238,11 @@ func (p *Prober) FindReplicas(ctx context.Context, sites []string) map[group.ID]
 	return found
 }
 
-func (p *Prober) askAll(ctx context.Context, sites []string, groups bool) []*wire.Echo {
+func (p *Prober) askAll(ctx context.Context, sites []string, question *wire.Probe) []*wire.Echo {
 	echoes := make([]*wire.Echo, len(sites))
 	var all sync.WaitGroup
 	for i, site := range sites {
-		all.Go(func() { echoes[i] = p.ask(ctx, site, &wire.Probe{Groups: groups}) })
+		all.Go(func() { echoes[i] = p.ask(ctx, site, proto.CloneOf(question)) })
 	}
 	all.Wait()
 	return echoes

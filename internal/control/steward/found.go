@@ -53,9 +53,9 @@ func (s *Steward) foundGroup(ctx context.Context, placed directory.Placed) error
 	if !quorum.GetCreating() || parent.Sealed {
 		return nil
 	}
-	charter := directory.Charter{ID: placed.ID, Voters: quorum.Voters}
+	seed := directory.Seed{ID: placed.ID, Voters: quorum.Voters}
 	if quorum.Founding != nil {
-		charter = directory.ParentCharter(quorum.Voters, quorum.Founding)
+		seed = directory.ParentSeed(quorum.Voters, quorum.Founding)
 	}
-	return s.Host.Found(charter.ID, charter.Voters, charter.Commands)
+	return s.Host.Found(seed.ID, seed.Voters, seed.Commands)
 }

@@ -39,6 +39,7 @@ const (
 // Host runs the node's replicas.
 type Host interface {
 	Found(id group.ID, voters []string, commands [][]byte) error
+	FoundWithAll(id group.ID, voters []string, commands [][]byte) error
 	Replicas() []*wire.ReplicaStatus
 	Drop(id group.ID)
 	Ended(id group.ID) bool
@@ -64,15 +65,11 @@ type Steward struct {
 	moving chan group.ID
 	// findings holds for the metrics what each task saw last: a cell's *wire.Stats, a parent's leaderless.
 	findings sync.Map
-	// founding holds the groups that Genesis has yet to found.
-	founding sync.Map
 }
 
 // New returns a steward that starts with Run and is fed by Receive.
 func New(config Config) *Steward {
-	s := &Steward{Config: config, news: config.Maps.Watch(), moving: make(chan group.ID, 16)}
-	s.Prober.Past = s.past
-	return s
+	return &Steward{Config: config, news: config.Maps.Watch(), moving: make(chan group.ID, 16)}
 }
 
 // Receive handles the notices of a move in a message. A dropped one only makes the move slower.

@@ -63,6 +63,18 @@ func TestACellThatLosesItsFoundersIsReplaced(t *testing.T) {
 	require.False(t, slices.ContainsFunc(quorums, (*wire.Quorum).GetCreating))
 }
 
+func TestANewGroupIsNotUsedUntilItsAbsentFounderIsReplaced(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 6))
+	cell, founders := group.Cell(1, 7), []string{"r0-s0", "r0-s1", "r1-s0", "r1-s1", "r2-s0"}
+	f.stop("r1-s0")
+	f.commit(group.Region(1), &wire.Change{Quorums: []*wire.Quorum{{Group: uint64(cell), Voters: founders, Desired: founders, Creating: true}}})
+	for began := f.now; f.atlas.Quorum(cell).Creating; f.run(passPeriod) {
+		require.Less(t, f.now.Sub(began), time.Minute)
+	}
+	require.Len(t, f.able(cell), 5)
+	require.ElementsMatch(t, f.able(cell), f.atlas.Quorum(cell).Voters)
+}
+
 func TestARegionThatWasNeverFoundedIsRetired(t *testing.T) {
 	f := newFleet(t, topologytest.Reference(3, 2))
 	f.base = topologytest.Reference(4, 2)

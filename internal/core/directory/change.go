@@ -48,6 +48,7 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		Incarnation:   cmp.Or(old.Incarnation, change.Incarnation),
 		RetiredSites:  upsert(old.RetiredSites, change.RetiredSites, func(name string) string { return name }),
 
+		Charters:         upsert(old.Charters, change.Charters, (*wire.Charter).GetGroup),
 		SpentGenerations: old.SpentGenerations,
 		Turn:             old.Turn,
 	}
@@ -59,7 +60,7 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 	}
 	next.Sites = slices.DeleteFunc(next.Sites, func(s *wire.SiteEntry) bool { return slices.Contains(change.RemoveSites, s.Name) })
 	next.Quorums = slices.DeleteFunc(next.Quorums, func(q *wire.Quorum) bool { return slices.Contains(change.RemoveQuorums, q.Group) })
-	if err := errors.Join(checkQuorums(old, next, change), checkHomes(old, next)); err != nil {
+	if err := errors.Join(checkQuorums(old, next, change), checkHomes(old, next), checkCharters(old, change)); err != nil {
 		return nil, err
 	}
 	return next, nil
@@ -104,6 +105,15 @@ func checkQuorums(old, next *wire.Map, change *wire.Change) error {
 	for _, id := range change.RemoveQuorums {
 		if Region(next, group.ID(id)).GetState() != wire.RegionEntry_RETIRED && Retired(next, group.ID(id)) == nil {
 			return fmt.Errorf("%v is neither a retired cell nor the quorum of a retired region", group.ID(id))
+		}
+	}
+	return nil
+}
+
+func checkCharters(old *wire.Map, change *wire.Change) error {
+	for _, charter := range change.Charters {
+		if before := CharterOf(old, group.ID(charter.Group)); before == nil || len(before.Disks) > 0 {
+			return fmt.Errorf("%v awaits no charter", group.ID(charter.Group))
 		}
 	}
 	return nil

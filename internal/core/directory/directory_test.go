@@ -56,7 +56,7 @@ func read(t testing.TB, machine replica.Machine) *wire.Map {
 func foundedRegion(t testing.TB, saved table) replica.Machine {
 	machine := load(t, saved)
 	first := directory.Founding(topologytest.Reference(3, 12))[1]
-	apply(t, machine, directory.ParentCharter(nil, first).Commands[0])
+	apply(t, machine, directory.ParentSeed(nil, first).Commands[0])
 	return machine
 }
 
@@ -125,7 +125,24 @@ func checkFounding(t *testing.T, fleet *topology.Topology) {
 	if got := atlas.Topology(topologytest.Reference(1, 1)); !reflect.DeepEqual(got.Regions, fleet.Regions) || got.Settings != fleet.Settings {
 		t.Fatalf("got %+v", got)
 	}
-	if charters := directory.Charters(maps); len(charters) != 16 || !reflect.DeepEqual(charters, directory.Charters(directory.Founding(fleet))) {
+	if seeds := directory.Seeds(maps); len(seeds) != 16 || !reflect.DeepEqual(seeds, directory.Seeds(directory.Founding(fleet))) {
 		t.Fatal("founders would disagree")
+	}
+}
+
+func TestACharterIsWrittenOnce(t *testing.T) {
+	root := directory.Founding(topologytest.Reference(3, 2))[0]
+	write := func(id group.ID, disk uint64) (err error) {
+		next, err := directory.Changed(root, &wire.Change{Version: root.Version, Charters: []*wire.Charter{{Group: uint64(id), Disks: []uint64{disk}}}})
+		if err == nil {
+			root = next
+		}
+		return err
+	}
+	if first, other := write(group.Cell(1, 1), 7), write(group.Region(1), 8); first != nil || other != nil {
+		t.Fatal(first, other)
+	}
+	if write(group.Cell(1, 1), 9) == nil || write(group.Cell(1, 2), 9) == nil || directory.CharterOf(root, group.Cell(1, 1)).Disks[0] != 7 {
+		t.Fatal("a charter was replaced or added:", root.Charters)
 	}
 }

@@ -24,6 +24,9 @@ func Founding(fleet *topology.Topology) []*wire.Map {
 	all := []*wire.Map{root}
 	for _, g := range placement.Genesis(fleet) {
 		quorum := &wire.Quorum{Group: uint64(g.ID), Voters: g.Voters, Desired: g.Voters}
+		if g.ID != group.Root {
+			root.Charters = append(root.Charters, &wire.Charter{Group: quorum.Group})
+		}
 		if g.ID.IsCell() {
 			parent := all[len(all)-1]
 			parent.Quorums = append(parent.Quorums, quorum)
@@ -41,6 +44,14 @@ func Founding(fleet *topology.Topology) []*wire.Map {
 		}
 	}
 	return all
+}
+
+// CanFound reports whether founding maps are this release's. Those of earlier ones belong to clusters that exist.
+func CanFound(founding []*wire.Map) bool { return len(Find(founding, group.Root).GetCharters()) > 0 }
+
+// CharterOf is the root's charter of one of the cluster's first groups, or nil.
+func CharterOf(root *wire.Map, id group.ID) *wire.Charter {
+	return first(root.GetCharters(), func(c *wire.Charter) bool { return c.Group == uint64(id) })
 }
 
 // FirstMap is the map of a region that has no cells yet.
@@ -71,21 +82,21 @@ func SettingsEntry(settings topology.Settings) *wire.PlacementSettings {
 	return &wire.PlacementSettings{SitesPerCell: uint32(settings.SitesPerCell), VoterSpread: settings.VoterSpread, Revised: true}
 }
 
-// Charter is what each founder of a group starts from.
-type Charter struct {
+// Seed is what each founder of a group starts from.
+type Seed struct {
 	ID       group.ID
 	Voters   []string
 	Commands [][]byte
 }
 
-// ParentCharter founds the root or a region quorum with its first map.
-func ParentCharter(voters []string, first *wire.Map) Charter {
-	return Charter{group.ID(first.Group), voters, [][]byte{wire.Encode(&wire.Change{Found: first})}}
+// ParentSeed founds the root or a region quorum with its first map.
+func ParentSeed(voters []string, first *wire.Map) Seed {
+	return Seed{group.ID(first.Group), voters, [][]byte{wire.Encode(&wire.Change{Found: first})}}
 }
 
-// Charters lists the groups of a new cluster, given its founding maps.
-func Charters(founding []*wire.Map) []Charter {
-	var charters []Charter
+// Seeds lists the groups of a new cluster, given its founding maps.
+func Seeds(founding []*wire.Map) []Seed {
+	var seeds []Seed
 	firstCommand := func(homes []string) []byte { return AddHomes(homes, 0, 0) }
 	if Find(founding, group.Root).GetAwaitsRestore() {
 		firstCommand = closeHomes
@@ -97,13 +108,13 @@ func Charters(founding []*wire.Map) []Charter {
 		}
 		for _, quorum := range parent.Quorums {
 			if id := group.ID(quorum.Group); id.IsCell() {
-				charters = append(charters, Charter{id, quorum.Voters, [][]byte{firstCommand(homes[quorum.Group])}})
+				seeds = append(seeds, Seed{id, quorum.Voters, [][]byte{firstCommand(homes[quorum.Group])}})
 			} else if first := Find(founding, id); first != nil {
-				charters = append(charters, ParentCharter(quorum.Voters, first))
+				seeds = append(seeds, ParentSeed(quorum.Voters, first))
 			}
 		}
 	}
-	return charters
+	return seeds
 }
 
 // AddHomes is the cell command that creates homes. It may be repeated.

@@ -6,15 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"example.com/kestrel/internal/shared/durable"
 )
 
-// Genesis names the empty file that allows a node to found its first groups. The node removes it
-// once they are on disk, so a directory that was merely emptied founds nothing.
+// Genesis names the empty file that lets a node give its disk an ID, by which a founding can name it. The node
+// removes it once its first groups are on disk. A directory that was merely emptied has no ID, and founds nothing.
 const Genesis = "genesis"
 
 // ErrInUse says that another process has locked a directory.
@@ -72,22 +74,55 @@ func create(dir string) error {
 
 // Format puts the Genesis file in an empty directory, and changes nothing in any other.
 func Format(dir string) error {
-	handle, err := lock(dir)
+	handle, err := lockEmpty(dir)
 	if err != nil {
 		return err
 	}
 	defer handle.Close()
-	names, err := handle.Readdirnames(0)
-	if err != nil {
+	// A stamp is no data, but it may have the ID and the incarnation of the directory's last life.
+	if err := os.Remove(filepath.Join(dir, stampFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, name := range names {
-		if isData(name) {
-			return fmt.Errorf("%s is not empty (it holds %q): only a new site is formatted, and only once", dir, name)
-		}
+	if err := durable.Sync(dir); err != nil {
+		return err
 	}
 	if err := os.WriteFile(filepath.Join(dir, Genesis), nil, 0o600); err != nil {
 		return err
 	}
 	return durable.Sync(dir)
+}
+
+// Unformat undoes Format.
+func Unformat(dir string) error {
+	return errors.Join(os.Remove(filepath.Join(dir, Genesis)), durable.Sync(dir))
+}
+
+// Formatted reports whether a directory has the Genesis file.
+func Formatted(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, Genesis))
+	return err == nil
+}
+
+// CheckEmpty creates a directory if need be, and refuses one that Format would.
+func CheckEmpty(dir string) error {
+	handle, err := lockEmpty(dir)
+	if err != nil {
+		return err
+	}
+	return handle.Close()
+}
+
+func lockEmpty(dir string) (*locked, error) {
+	handle, err := lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	names, err := handle.Readdirnames(0)
+	if at := slices.IndexFunc(names, isData); err == nil && at >= 0 {
+		err = fmt.Errorf("%s is not empty (it holds %q): only a new site is formatted, and only once", dir, names[at])
+	}
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	return handle, nil
 }

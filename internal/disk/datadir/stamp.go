@@ -27,6 +27,8 @@ type Stamp struct {
 	Site      string `json:"site"`
 	// Incarnation tells apart the clusters that were founded under one ID. It is zero until the node learns it.
 	Incarnation uint64 `json:"incarnation,omitempty,string"`
+	// Disk is drawn when a node first runs in a data directory that has been formatted, and is zero in any other.
+	Disk uint64 `json:"disk,omitempty,string"`
 	// Unconfirmed says that the data was there before the stamp, and that nothing has shown whose it is.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

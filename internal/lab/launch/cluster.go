@@ -154,7 +154,13 @@ func (c *Cluster) format() error {
 	for _, site := range c.Sites {
 		site.unused = c.spec.New
 	}
-	return each(c.Sites, func(site *Site) error { return datadir.Format(site.DataDir) })
+	return each(c.Sites, func(site *Site) error {
+		cfg, err := config.Load(c.Files.Config(site.Name))
+		if err != nil {
+			return err
+		}
+		return provision.FormatFounder(cfg)
+	})
 }
 
 func (c *Cluster) reopen() (err error) {

@@ -95,7 +95,7 @@ func (m *member) open(config replica.Config) (err error) {
 
 func (w *world) founding(cell int) [][]byte {
 	if w.directories {
-		return directory.ParentCharter(nil, firstMap(cell)).Commands
+		return directory.ParentSeed(nil, firstMap(cell)).Commands
 	}
 	return foundingCommands(cell)
 }

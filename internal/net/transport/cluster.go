@@ -28,7 +28,25 @@ var errOtherRelease = fmt.Errorf("%w: the peer runs a release that does not spea
 
 // greet opens a connection's direction.
 func (s *stream) greet(lane Lane) error {
-	return greeting{lane, s.ours, s.link.transport.options.Membership.Cluster()}.write(s.conn)
+	own := s.link.transport.options.Membership.Cluster()
+	if own.Incarnation != 0 {
+		s.named.Store(true)
+	}
+	return greeting{lane, s.ours, own}.write(s.conn)
+}
+
+// CutAnonymous ends the connections, and forgets the keys, that neither end greeted with an incarnation. It follows
+// once the node has one, since the other end may go on to learn another, and only a greeting compares the two.
+func (t *Transport) CutAnonymous() {
+	t.eachLink(func(l *link) {
+		l.abortIf(func(s *stream) bool { return !s.named.Load() })
+		if l.lane == LaneDatagram {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.peer.keys.dropIf(func(k *key) bool { return !k.named.Load() })
+			l.advance()
+		}
+	})
 }
 
 // hearGreeting reads what opens the other direction, and refuses a node of another cluster, or one that has been replaced.
@@ -37,12 +55,18 @@ func (t *Transport) hearGreeting(s *stream) (greeting, error) {
 	if err != nil {
 		return theirs, err
 	}
+	anonymous := t.options.Membership.Cluster().Incarnation == 0
 	if err := t.options.Membership.Admit(s.proof.Name, theirs.cluster); err != nil {
 		if !s.dialled() {
 			// The dialler can then say why, too.
 			_ = greeting{cluster: t.options.Membership.Cluster()}.write(s.conn)
 		}
 		return theirs, fmt.Errorf("%w: %w", errRefused, err)
+	}
+	if theirs.cluster.Incarnation != 0 {
+		if s.named.Store(true); anonymous {
+			t.CutAnonymous()
+		}
 	}
 	return theirs, t.peer(s.proof.Name).meet(s, theirs.stamp.process())
 }

@@ -44,6 +44,47 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 	f.pass(f.start("d"), a, LaneLog, "the first to arrive")
 }
 
+// learner takes the first incarnation that it meets, as a node does.
+type learner struct{ incarnation atomic.Uint64 }
+
+func (l *learner) Cluster() Cluster { return Cluster{"x", l.incarnation.Load()} }
+
+func (l *learner) Admit(_ string, theirs Cluster) error {
+	if l.incarnation.CompareAndSwap(0, theirs.Incarnation); theirs.Incarnation != 0 && theirs != l.Cluster() {
+		return errors.New("a stranger")
+	}
+	return nil
+}
+
+func TestNodesThatMetWithoutAnIncarnationAreJudgedAgain(t *testing.T) {
+	f := newFleet(t)
+	start := func(name string, membership *learner) *site {
+		return f.startWith(name, func(options Options) (*Transport, error) {
+			options.Membership = membership
+			return Listen(options)
+		})
+	}
+	var blank, founder, running learner
+	a, b := start("a", &blank), start("b", &founder)
+	for lane := range Lane(laneCount) {
+		f.pass(a, b, lane, "before")
+	}
+	// One meets a cluster that runs, and the other then founds a second.
+	running.incarnation.Store(1)
+	founder.incarnation.Store(2)
+	f.pass(start("c", &running), a, LaneLog, "of the first cluster")
+	for lane := range Lane(laneCount) {
+		before := a.handshakes.Load()
+		f.eventually(func() bool {
+			a.Send("b", lane, KindGroup, nil)
+			b.Send("a", lane, KindGroup, nil)
+			return a.handshakes.Load() > before+2
+		})
+	}
+	require.Empty(t, a.inbox)
+	require.Empty(t, b.inbox)
+}
+
 func TestAnotherReleaseIsRefused(t *testing.T) {
 	const released = protocolFamily + "2"
 	f := newFleet(t)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/net/pki"
+	"sync/atomic"
 )
 
 // A datagram on the wire:
@@ -62,6 +63,8 @@ type key struct {
 	proof pki.Proof
 	// process is the other end's.
 	process process
+	// named is that of the connection which the key came from.
+	named *atomic.Bool
 	// dialled says which end this is. It is part of the nonce, so a reflected packet is a forgery.
 	dialled bool
 	sent    uint64
