@@ -33,8 +33,12 @@ func (n *Node) startSearch() error {
 	return nil
 }
 
-// stranded reports whether the node knows of no other site, and yet is not the root's only voter, as it would be in a cluster of one.
+// stranded reports whether the fleet may have sites that the node cannot know of. Its files may be old, so a disk that was emptied
+// needs maps from the running cluster. One that knows of no other site must be the root's only voter, as in a cluster of one.
 func (n *Node) stranded() bool {
+	if m := n.membership; m.disk == 0 && !m.predates && n.Maps.Atlas().Root().GetIncarnation() == 0 {
+		return true
+	}
 	return n.Topology().SiteCount() == 1 && !slices.ContainsFunc(n.Host.Replicas(), func(status *wire.ReplicaStatus) bool {
 		return group.ID(status.Group) == group.Root && (status.Opening || status.Applied > 0 && len(status.Peers) <= 1)
 	})

@@ -68,6 +68,7 @@ func TestNodesThatMetWithoutAnIncarnationAreJudgedAgain(t *testing.T) {
 	a, b := start("a", &blank), start("b", &founder)
 	for lane := range Lane(laneCount) {
 		f.pass(a, b, lane, "before")
+		f.pass(b, a, lane, "and back")
 	}
 	// One meets a cluster that runs, and the other then founds a second.
 	running.incarnation.Store(1)
