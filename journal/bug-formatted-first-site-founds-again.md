@@ -11,3 +11,4 @@
   Without `format`, such a site rejoins only when another picks it at random for a swap of maps.
   By the code, the same holds for several founders that all have new disks and their first files, and until that swap their searches lack the later sites without a flag.
 - **Test:** `TestTheOnlyFounderOfAGrownClusterIsNotAloneOnANewDisk`.
+- **Since 0.6.0** [founding names its disks](founding-on-named-disks.md), and the witnesses and that test are gone. An emptied disk refuses searches until it has the running cluster's maps; before that rule, three emptied founders gave 5 unflagged answers in 20 s.

@@ -12,3 +12,4 @@
 - **Left:** if no site that knows better answers in those 5 s, or the topology file is as old as the disk, the site still serves alone until the others reach it (`cases/fleet/cut-old-disk-of-first-site-serves-alone`).
   It cannot be told from a cluster of one whose new sites do not exist yet, and a wait with no limit would stop that one before `admin apply`.
 - **Tests:** `TestTheOnlyFounderOfAGrownClusterIsNotAloneOnAnOldDisk`, `TestAnOnlyVoterIsOutgrownByAMembershipThatItsLogLacks`, `TestAReplicaThatLacksWhatItAcknowledgedStartsAgainEmpty`.
+- **Since 0.6.0** [the number of voters is fixed](fixed-quorum-size.md), which replaced the inquiry and its tests.

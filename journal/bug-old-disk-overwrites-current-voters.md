@@ -1,6 +1,6 @@
 # A first site on an old disk overwrote the group's current voters
 
-Fixed for one old disk. Open if an empty disk joins it.
+Release 0.6.0 replaced this fix, and closed what it left open, by [fixing the number of voters](fixed-quorum-size.md).
 
 - **Found by** an independent model-run test (`cases/fleet/old-disk-overwrites-current-voters`, `cases/fleet/old-disk-displaces-only-voter`).
 - **Showed:** the first site of a grown cluster booted from an older image while cut off, and [served alone](bug-old-disk-of-first-site-serves-alone.md). At the heal, two healthy voters of three
