@@ -86,14 +86,14 @@ func initForRestore(out io.Writer, dir provision.Dir, fleet *topology.Topology, 
 	_, err := os.Stat(dir.Authority())
 	newAuthority := errors.Is(err, fs.ErrNotExist)
 	former, err := dir.InitForRestore(fleet, options)
-	if newAuthority && errors.Is(err, fs.ErrExist) {
+	switch {
+	case newAuthority && errors.Is(err, fs.ErrExist):
 		return usagef("%s has sites but no authority: bring back %s, or choose an empty --dir", dir, dir.Authority())
-	} else if errors.Is(err, fs.ErrNotExist) {
+	case errors.Is(err, fs.ErrNotExist):
 		return usagef("--for-restore needs the old cluster's authority in %s: %w", dir.Authority(), err)
-	} else if err != nil {
+	case err != nil:
 		return err
-	}
-	if newAuthority {
+	case newAuthority:
 		fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. %s
 %s had no authority, so it has a NEW one: every client needs a new certificate, and the old nodes are not revoked.
   %s: copy each to its site, then run 'kestrel format' on an empty data directory, and 'kestrel node'

@@ -180,7 +180,7 @@ func (m *membership) save(stamp datadir.Stamp) {
 
 // drawIncarnation gives the root's map an incarnation, in a cluster that release 0.3.0 founded, if this node comes to lead a root without one.
 func (n *Node) drawIncarnation(ctx context.Context) error {
-	if len(n.Maps.Atlas().Root().GetCharters()) > 0 {
+	if n.membership.disk != 0 {
 		return nil
 	}
 	leadsRoot := func(status *wire.ReplicaStatus) bool { return status.Leading && group.ID(status.Group) == group.Root }
