@@ -6,8 +6,11 @@ import (
 	"example.com/kestrel/internal/shared/limits"
 )
 
-// leastRamp is the weight that a ramp begins with.
-const leastRamp = 48 << 10
+const (
+	// leastRamp is the weight that a ramp begins with. A read counts for as much, so one is then under way at a time.
+	leastRamp  = 48 << 10
+	readWeight = leastRamp
+)
 
 // ramp keeps a backlog of routine work at the node, where it costs nothing to drop, and away from a leader that is new or
 // starved. It allows little in flight, and each answer in good time adds as much as it frees: 48, 96, 192 KiB in three round
@@ -15,7 +18,7 @@ const leastRamp = 48 << 10
 type ramp struct {
 	// limit is zero while there is none.
 	limit int
-	// took is how long the last frame did.
+	// took is how long the last answer did.
 	took time.Duration
 }
 
@@ -23,21 +26,21 @@ func (r *ramp) begin() { r.limit = leastRamp }
 
 func (r *ramp) allows(inFlight int) bool { return r.limit == 0 || inFlight < r.limit }
 
-func (r *ramp) answer(f *frame, now time.Time, timely bool) {
-	r.took = now.Sub(f.sentAt)
+func (r *ramp) answer(weight int, took time.Duration, timely bool) {
+	r.took = took
 	if r.limit == 0 || !timely {
 		return
 	}
-	r.limit += f.weight
+	r.limit += weight
 	if r.limit >= firstWindow {
 		r.limit = 0
 	}
 }
 
-// swamps reports whether a frame shows that its leader has more than it can do. Lateness alone may be the link's
-// or the disks', and those do as much for a large frame as for a small one.
-func (c *Caller) swamps(g *groupState, f *frame) bool {
-	return c.now.Sub(f.sentAt) > lapseAfter && c.now.Sub(g.starvedAt) < starvedFor
+// swamps reports whether what was sent at a time, and is unanswered, shows that its leader has more than it can do.
+// Lateness alone may be the link's or the disks', and those do as much for a large frame as for a small one.
+func (c *Caller) swamps(g *groupState, sentAt time.Time) bool {
+	return c.now.Sub(sentAt) > lapseAfter && c.now.Sub(g.starvedAt) < starvedFor
 }
 
 // tooLate reports whether a write at the head of a backlog should be dropped, so that those behind it can meet their deadlines.
@@ -51,4 +54,31 @@ func (c *Caller) tooLate(g *groupState, op *Operation) bool {
 	}
 	behindRamp := op.class >= modest && s.ramp.limit > 0 && g.queue.weight > s.ramp.limit
 	return behindRamp && op.Deadline.Sub(c.now) < max(s.ramp.took, c.now.Sub(op.submittedAt))
+}
+
+// ramped reports whether a call is a read that waits for no news, and so goes through its group's ramp.
+func (k *Call) ramped() bool { return k.Body.Query != nil && k.Body.WaitMs == 0 && k.Site == "" }
+
+// holdsBack reports whether a read that has yet to leave must wait for those under way. It may well run out of time there.
+// That is cheaper than a refusal, which its client would take to another node.
+func (c *Caller) holdsBack(k *Call) bool {
+	g := k.group
+	switch {
+	case !k.ramped():
+	case k.last == nil:
+		return !g.reads.allows(g.reading * readWeight)
+	case c.swamps(g, k.sentAt):
+		g.reads.begin()
+	}
+	return false
+}
+
+// endRead frees the place of a read that has left.
+func (c *Caller) endRead(k *Call, answered bool) {
+	g := k.group
+	g.reading--
+	if g.reads.limit > 0 {
+		c.reached(c.now.Add(grain))
+	}
+	g.reads.answer(readWeight, c.now.Sub(k.sentAt), answered && !c.swamps(g, k.sentAt))
 }

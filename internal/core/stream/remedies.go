@@ -13,7 +13,12 @@ const (
 	answersPerRemedy = 10
 )
 
-func (c *Caller) remedyCost() time.Duration { return remedyPeriod + c.slowness.Extra() }
+func (c *Caller) remedyCost() time.Duration {
+	if c.starved {
+		return remedyPeriod + mostSlowness + backOff
+	}
+	return remedyPeriod + c.slowness.Extra()
+}
 
 // spend takes one remedy from the budget, if that leaves so many.
 func (c *Caller) spend(reserve int) bool {
@@ -40,7 +45,7 @@ func (c *Caller) succeed(paid time.Duration) {
 // its connection, hub or voter has failed, the group has a new leader, or it was the first to be refused.
 func (c *Caller) onlyLate(k *Call) bool {
 	switch a := k.last; {
-	case a == nil, a.lost, a.hub != "", a.voter.silent(c.now), a.knownTerm != k.group.term:
+	case a == nil, a.lost, a.hub != "" && !c.starved, a.voter.silent(c.now), a.knownTerm != k.group.term:
 		return false
 	case k.current == nil:
 		return k.refusals > 1

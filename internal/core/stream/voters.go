@@ -90,6 +90,9 @@ type groupState struct {
 	stream        stream
 	subscriptions []*Subscription
 	calls         []*Call
+	// reading counts the calls under way that go through the ramp.
+	reads   ramp
+	reading int
 }
 
 func (g *groupState) fresh(now time.Time) bool { return now.Sub(g.ledAt) < freshFor }
