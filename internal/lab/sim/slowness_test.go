@@ -66,30 +66,37 @@ func TestALeaderStaysThroughPausesAndBlips(t *testing.T) {
 
 // Every node is starved, and so every part waits its longest.
 func TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime(t *testing.T) {
-	for _, lost := range [][]string{{"A1"}, {"A1", "A2"}} {
-		script(t, func(s scene) {
-			s.runFor(10 * time.Second)
-			owner, _ := s.owner("A2", 0)
-			waiter, leader := s.waiter("C2"), s.cell.leader()
-			for i, site := range s.sites {
-				var pause func()
-				pause = func() {
-					s.pauseSite(site, 300*time.Millisecond)
-					s.after(500*time.Millisecond+time.Duration(i)*7*time.Millisecond, pause)
+	for _, stall := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond} {
+		for _, lost := range [][]string{{"A1"}, {"A1", "A2"}} {
+			script(t, func(s scene) {
+				s.runFor(10 * time.Second)
+				owner, _ := s.owner("A2", 0)
+				waiter, leader := s.waiter("C2"), s.cell.leader()
+				s.starve(stall)
+				require.True(t, leader.members[0].core.Starved)
+				require.True(t, leader.members[0].core.Leading())
+				require.False(t, waiter.holds(key))
+				owner.die()
+				for _, site := range s.at(lost...) {
+					site.crash()
 				}
-				pause()
-			}
-			s.runFor(20 * time.Second)
-			require.True(t, leader.members[0].core.Leading())
-			require.True(t, leader.members[0].core.Starved)
-			require.False(t, waiter.holds(key))
-			owner.die()
-			for _, site := range s.at(lost...) {
-				site.crash()
-			}
-			began := s.now
-			s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
-			t.Log(lost, s.now-began)
-		})
+				s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+			})
+		}
 	}
+}
+
+// starve has every node run for half a second between stalls, each at its own times. The stalls grow to their length.
+func (s scene) starve(stall time.Duration) {
+	began := s.now
+	for i, site := range s.sites {
+		var pause func()
+		pause = func() {
+			length := min(stall, 300*time.Millisecond+(s.now-began)/10)
+			s.pauseSite(site, length)
+			s.after(length+500*time.Millisecond+time.Duration(i)*7*time.Millisecond, pause)
+		}
+		pause()
+	}
+	s.runFor(30 * time.Second)
 }
