@@ -1424,9 +1424,9 @@ type Heartbeat struct {
 	// The sites with which the sender exchanges no heartbeats. A leader is told which of its own others hear.
 	Misses []string `protobuf:"bytes,43,rep,name=misses,proto3" json:"misses,omitempty"`
 	Finds  []string `protobuf:"bytes,44,rep,name=finds,proto3" json:"finds,omitempty"`
-	// Counts the sender's heartbeats to the receiver. The sender has lately missed most of the receiver's.
+	// Counts the sender's heartbeats to the receiver. Of the receiver's latest, so many runs have gone missing.
 	Number uint64 `protobuf:"varint,45,opt,name=number,proto3" json:"number,omitempty"`
-	Lossy  bool   `protobuf:"varint,46,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	Gaps   uint32 `protobuf:"varint,46,opt,name=gaps,proto3" json:"gaps,omitempty"`
 	// How long the sender's disk has lately taken over a write, if that is slow.
 	DiskMs uint32 `protobuf:"varint,47,opt,name=disk_ms,json=diskMs,proto3" json:"disk_ms,omitempty"`
 	// The sender has lately been short of processor time.
@@ -1670,11 +1670,11 @@ func (x *Heartbeat) GetNumber() uint64 {
 	return 0
 }
 
-func (x *Heartbeat) GetLossy() bool {
+func (x *Heartbeat) GetGaps() uint32 {
 	if x != nil {
-		return x.Lossy
+		return x.Gaps
 	}
-	return false
+	return 0
 }
 
 func (x *Heartbeat) GetDiskMs() uint32 {
@@ -3393,7 +3393,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xdc\t\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xda\t\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3424,8 +3424,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05trust\x18* \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x16\n" +
 	"\x06misses\x18+ \x03(\tR\x06misses\x12\x14\n" +
 	"\x05finds\x18, \x03(\tR\x05finds\x12\x16\n" +
-	"\x06number\x18- \x01(\x04R\x06number\x12\x14\n" +
-	"\x05lossy\x18. \x01(\bR\x05lossy\x12\x17\n" +
+	"\x06number\x18- \x01(\x04R\x06number\x12\x12\n" +
+	"\x04gaps\x18. \x01(\rR\x04gaps\x12\x17\n" +
 	"\adisk_ms\x18/ \x01(\rR\x06diskMs\x12\x18\n" +
 	"\astarved\x18F \x01(\bR\astarved\x12\x18\n" +
 	"\aapplied\x180 \x01(\x04R\aapplied\x12\x18\n" +

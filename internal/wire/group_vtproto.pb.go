@@ -1406,13 +1406,8 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.Lossy {
-		i--
-		if m.Lossy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Gaps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gaps))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -3355,8 +3350,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Number != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
-	if m.Lossy {
-		n += 3
+	if m.Gaps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gaps))
 	}
 	if m.DiskMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskMs))
@@ -7465,9 +7460,9 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 		case 46:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lossy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)
 			}
-			var v int
+			m.Gaps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7477,12 +7472,11 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Gaps |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Lossy = bool(v != 0)
 		case 47:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskMs", wireType)
@@ -14323,9 +14317,9 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 46:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lossy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)
 			}
-			var v int
+			m.Gaps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14335,12 +14329,11 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Gaps |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Lossy = bool(v != 0)
 		case 47:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskMs", wireType)
