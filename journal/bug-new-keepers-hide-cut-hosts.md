@@ -9,3 +9,5 @@
 
 **What is left,** from reading: the rolls are sent once, with no receipt. The hosts are still forgotten if that message is lost, if the group's ranges or the site's shard change,
 or if the old keepers are all down or retired before they let go, which takes 15 s, and no [bequest](bug-retired-live-keepers-flag-for-good.md) of theirs is used.
+
+The rolls have since gone, and what was left here with them: see [the inventory](search-inventory.md).

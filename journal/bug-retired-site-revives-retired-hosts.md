@@ -12,3 +12,5 @@ Without that, a host that retired at the stand-in, came home and was then cut of
 
 A site that is up does the same (`search/retired-live-site-awaits-retired-hosts`, expected to fail). Its five agents moved to another region and stopped there 5 s later, and 20 of 20 answers were flagged.
 The members first ask other shards for the hosts after 15 s, and by then no site hears them.
+
+The rolls have since gone, and what was left here with them: see [the inventory](search-inventory.md).

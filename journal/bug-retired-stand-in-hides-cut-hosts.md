@@ -11,3 +11,5 @@ A first version awaited only hosts whose reporters had used another site. But a 
 
 **What is left:** a retired region leaves no member to await its hosts, and no member knows those that joined a site after it was cut off or, if it has restarted since, any of a dead site's.
 The simulator shows each: `TestTheHostsOfARetiredRegionAreStillForgotten`, `TestHostsThatJoinACutOffSiteAreStillForgottenWhenItIsRetired` and `TestADeadSitesHostsAreStillForgottenIfMembersRestartBeforeItIsRetired`.
+
+The rolls have since gone, and what was left here with them: see [the inventory](search-inventory.md).

@@ -19,8 +19,8 @@ The invariant: **a host whose last word was no retirement is on some list, or in
 | Rule | Without it |
 |---|---|
 | A site's own write names the list's revision | A removal that timed out could land after a later enrolment |
-| Each arrival is written, even of a listed host | A strike of its earlier stay would remove it. The simulator shows that at seed 6 |
-| A strike names a revision that was seen before a later report, or a later call of the same reporter | The same, also at seed 6 |
+| Each arrival is written, even of a listed host | A strike of its earlier stay would remove it. The simulator shows that at seed 18 |
+| A strike names a revision that was seen before a later report, or a later call of the same reporter | The same, at seed 2 |
 | A strike stays in the list, and a host that is merely missing is enrolled again | A restore from an old backup would end the wait for hosts. And a call that was held up would bring a retired host back |
 | A retired site's list stays where it is, and an heir only counts it | See below |
 | What has yet to commit waits on the node's disk | `search/old-roll-hides-cut-hosts` and `search/power-cut-forgets-new-host` |
@@ -50,7 +50,8 @@ In the simulator, with the cells' real state machine, at 3,000 sites and 150,000
 
     go test ./internal/lab/searchsim -run ColdStart -v -sites 600
 
-A site writes at most once a second, at its batch's random phase. One that misses a host reads its list and asks each cell, at intervals that double from 4 s to 5 min. That was not measured under churn.
+A site writes at most once a second, at its batch's random phase. A late report counts as an arrival, so in a first version an overloaded fleet would have written that often at every site. Such returns now wait 10 s for each other. A new reporter must not wait, or its farewell would not match the listing; a test showed that.
+One that misses a host reads its list and asks each cell, at intervals that double from 4 s to 5 min. That was not measured under churn.
 
 On real processes, 12 sites of 50 hosts sent as many requests to cells in 40 s of calm as under 0.5.0, and none for the inventory. Batches no longer carry 8 bytes for each host.
 With reports of one attribute, that took an ordinary site from 47.5 to 30.9 kB of gossip in that time, and the busiest from 1,160 to 744 kB. One run each.

@@ -172,7 +172,7 @@ func TestTheInventoryCostsAFewCallsAtAColdStartAndNoneInTheCalm(t *testing.T) {
 	for _, site := range s.Sites {
 		s.after(s.upTo(time.Second), nil, func() { s.reboot(site, site.kestrel().Outbox()) })
 	}
-	restart := calls(10 * time.Second)
+	restart := calls(15 * time.Second)
 	require.Zero(t, calls(30*time.Second))
 	t.Logf("%d hosts; calls for each site: %.1f as the fleet is founded, %.1f as it restarts", 10*len(racks), founding, restart)
 	require.Less(t, max(founding, restart), 5.)

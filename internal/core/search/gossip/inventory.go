@@ -59,6 +59,8 @@ type list struct {
 	busy    bool
 	backoff time.Duration
 	retryAt clock.Time
+	// amended is when the site last committed a change to its own list.
+	amended clock.Time
 }
 
 type inventory struct {
@@ -73,7 +75,7 @@ type inventory struct {
 }
 
 func newList(home string) *list {
-	return &list{home: home, pending: map[uint64]*hostwire.Listing{}, retryAt: clock.Never}
+	return &list{home: home, pending: map[uint64]*hostwire.Listing{}, retryAt: clock.Never, amended: clock.Never}
 }
 
 func newInventory(self string) inventory {
@@ -138,12 +140,23 @@ func (n *Node) tendLists() {
 		case l.busy || n.now < l.retryAt:
 		case l.outdated:
 			n.readList(l)
+		case l == v.own && n.now.Sub(l.amended) < returnInterval && l.onlyReturns():
 		case len(l.pending) > 0:
 			n.amendList(l)
 		case !l.kept:
 			delete(v.others, l.home)
 		}
 	}
+}
+
+// onlyReturns reports whether the pending changes would leave the list with the same hosts and reporters.
+func (l *list) onlyReturns() bool {
+	for hash, change := range l.pending {
+		if listing := l.listed[hash]; change.Struck || listing == nil || listing.Sender != change.Sender {
+			return false
+		}
+	}
+	return true
 }
 
 func (n *Node) readList(l *list) {
@@ -220,7 +233,7 @@ func (n *Node) onAmended(l *list, sent []*hostwire.Listing, revision uint64) {
 		n.tellKeeper(l.home)
 		return
 	}
-	l.revision = revision
+	l.revision, l.amended = revision, n.now
 	var newcomers []uint64
 	for _, change := range sent {
 		if change.Struck {
@@ -230,7 +243,7 @@ func (n *Node) onAmended(l *list, sent []*hostwire.Listing, revision uint64) {
 		if l.listed[change.Host] == nil {
 			newcomers = append(newcomers, change.Host)
 		}
-		l.listed[change.Host] = &hostwire.Listing{Host: change.Host, Revision: revision}
+		l.listed[change.Host] = &hostwire.Listing{Host: change.Host, Revision: revision, Sender: change.Sender}
 	}
 	n.findFormerLists(newcomers)
 }
@@ -245,7 +258,7 @@ func (n *Node) onOwnList(answer *hostwire.HostList) {
 			n.onStruck(hosts[listing.Host], listing)
 			continue
 		}
-		own.listed[listing.Host] = &hostwire.Listing{Host: listing.Host, Revision: listing.Revision}
+		own.listed[listing.Host] = &hostwire.Listing{Host: listing.Host, Revision: listing.Revision, Sender: listing.Sender}
 		if change := own.pending[listing.Host]; change.GetStruck() && v.outbox.overtaken(change, listing) {
 			v.withdraw(own, listing.Host)
 		}

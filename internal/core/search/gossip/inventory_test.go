@@ -172,6 +172,27 @@ func TestAReportThatWaitedOutAPauseIsNoReturn(t *testing.T) {
 	}
 }
 
+func TestLateHostsCostFewWritesAndDelayNoNewOne(t *testing.T) {
+	n, writes := newLone(), 0
+	serve := func() {
+		n.run(2 * time.Second)
+		for _, errand := range n.Errands() {
+			if errand.Amend != nil {
+				writes++
+				n.Done(errand, &hostwire.HostList{Revision: errand.Amend.Revision + 1}, n.now)
+			}
+		}
+	}
+	for range 30 {
+		n.tell(t, "late")
+		serve()
+	}
+	require.InDelta(t, time.Minute/returnInterval, writes, 1)
+	n.tell(t, "new")
+	serve()
+	require.True(t, n.Enrolled([]Report{{Row: table.Row{ID: "new"}}}))
+}
+
 func TestASlowDiskKeepsNoHostLate(t *testing.T) {
 	n := newLone()
 	n.tell(t, "h")
