@@ -235,7 +235,7 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case len(others) > 0 && !w.queue:
 			s.unlock()
 			return nil, nil, failf(ErrHeld, "the session is already waiting for %q", key)
-		case len(others) >= maxPlaces:
+		case len(others) >= maxPlaces && (!w.recall || slices.ContainsFunc(others, (*claim).requests)):
 			w.patient, over = true, others[0].cleared
 		case l != nil:
 			if l.dropped == nil {

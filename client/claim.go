@@ -15,6 +15,7 @@ import (
 // terms. A grant answers one of them. The session's other claims to the record then take that lease too, and leave the queue.
 
 // maxPlaces is how many places a session takes in one record's queue, which must keep room for others. Further callers wait for one.
+// Its first request gets a place even so, since acquires recall nothing.
 const maxPlaces = 16
 
 // claim is one attempt to acquire a record. It lasts from the request until the lease is handed over, or the
@@ -134,6 +135,9 @@ func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent cloc
 
 // queued reports whether a claim has a place in its record's queue.
 func (c *claim) queued() bool { return c.line != nil && c.waits }
+
+// requests reports whether a queued claim recalls the record.
+func (c *claim) requests() bool { return c.whole }
 
 // usable reports whether a lease, which may be nil, can be given to one more caller.
 func (l *Lease) usable() bool { return l != nil && l.claim == nil && l.ended == nil && !l.recalled }

@@ -153,3 +153,21 @@ func TestASessionLeavesRoomInAQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestGetsAPlaceBehindAllThatASessionMayTake(t *testing.T) {
+	const most = 16
+	playAlone(t, func(s *scene) {
+		var places []*place
+		for range most {
+			places = append(places, s.wait(false))
+		}
+		places = append(places, s.wait(true))
+		further := start(func() error { _, err := s.session.Request(s.Context(), key); return err })
+		s.a.expectNothing()
+		s.a.push(at(1, 10, 1), places[0].grantEvent(7))
+		s.is(<-further, nil)
+		for _, p := range places {
+			s.is(<-p.outcome, nil)
+		}
+	})
+}
