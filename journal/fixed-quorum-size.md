@@ -24,6 +24,7 @@ largest in the maps, to finish a growth that an upgrade had interrupted, but tha
 Three things followed that we had not foreseen:
 
 - **Five voters may no longer fit three regions.** Regions of 5, 1 and 1 sites used to shrink to three voters. Now the first takes three seats, status names it as critical, and a retirement that leads there needs `--force`.
+  We had let `apply` lead there too, until an independent model-run test showed that this breaks promise 3 (`fleet/small-regions-leave-one-a-majority`). It now refuses.
 - **A new region's quorum was founded on as many sites as answered.** With a fixed size, `retiring-region-blocks-new-region` failed, since only four did. The region's own sites now take the seats that are left.
 - **An only voter could move,** in a cluster of two sites, and the old disk of the site that it left is a whole group again. We had deleted the fork detection that limited the harm. So an only voter now stays where it is, and `init` refuses two sites.
   `kestrel dev` still makes them: on one machine nobody takes them for redundancy.
@@ -37,9 +38,12 @@ Their old images exist, and only something outside the disk can expose one. A me
 | The maps, or the disk | They go back with the image |
 | The size that the topology file would be founded with | A cluster of three voters that has gained sites would then never recover from a power cut |
 | `init --update` works it out and writes it | It sees files, not the cluster. A wrong guess is the same outage |
-| **`voters` in `node.yaml`, and by default 3 if the file has three sites** | Chosen. The default is true in every release, and covers growth from one voter with no step. Growth from three needs the line, and nodes warn until it is there |
+| **`voters` in `node.yaml`, and by default 3 if the file has three sites** | Chosen. The default covers growth from one voter with no step. Growth from three needs the line, and nodes warn until it is there |
 
 Our first version forgot that the inquiry had also fetched maps. The old disk no longer led, but 15 searches lacked hosts with no flag, since its maps listed one site. Maps with too few voters now give way to the topology file.
+
+We also took the default to be true of every cluster. An independent model-run test found one of a single voter, whose two added sites had never started, and which its first reboot stopped (`fleet/awaited-sites-bar-only-voter`).
+Its disk equals an image from just before a growth, until it leads on its mark under 0.6.0. That is now noted in its stamp, and lifts the bar. One that is upgraded by a reboot still needs `voters: 1`.
 
 **Left:** a whole machine from before the growth brings its old files too, and only revoking its certificate stops it. In a cluster of two sites whose voter moved under an earlier
 release, the image of the former voter still serves alone. It no longer even asks the other site first.

@@ -301,5 +301,12 @@ func (a *application) validate() error {
 	if err := result.Topology(a.file).Validate(); err != nil {
 		return failf(route.ErrInvalid, "the file does not fit with what the cluster has: %v", err)
 	}
+	// From three regions on, the cluster promises to outlive any one.
+	const enoughRegions = 3
+	started := result.Staying(a.file).Edited(func(site *topology.Site) bool { site.Awaited = false; return true })
+	addsRegion := len(result.Regions()) > len(a.atlas.Regions())
+	if addsRegion && len(started.Regions) >= enoughRegions && !placement.NewPlanner(started, a.atlas.Voters()).OutlivesRegions() {
+		return failf(route.ErrInvalid, "one region would keep most of the %d voters of each group, and records would not survive its loss: list one more site outside the largest region", a.atlas.Voters())
+	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,6 +80,16 @@ func TestANewRegionMakesUpItsQuorumWhenTooFewSitesAnswer(t *testing.T) {
 	require.Len(t, groupNamed(o.await("a healthy cluster", healthy), "region-4").Voters, 5)
 }
 
+func TestAThirdRegionMustLeaveNoneAMajority(t *testing.T) {
+	o := start(t, "r0-s0", 5)
+	_, err := o.Grow([]int{5, 1, 1})
+	require.NoError(t, err)
+	o.Expect(2, "list one more site", "admin", "apply", o.Files.Topology())
+	_, err = o.Grow([]int{5, 2, 1})
+	require.NoError(t, err)
+	o.Expect(0, "add region r2", "admin", "apply", o.Files.Topology())
+}
+
 func TestThreeVotersStayThreeAndSpreadOverNewRegions(t *testing.T) {
 	o := start(t, "r0-s0", 3)
 	check := o.write("r0-s0")
@@ -127,5 +138,15 @@ func TestADiskWithFewerVotersThanItsClusterNeverLeads(t *testing.T) {
 
 	setVoters("voters: 1\n")
 	require.NoError(t, o.At.Restart())
+	launchtest.WaitReady(t, o.Cluster)
+
+	// On its mark it leads whatever the files say, which shows that they are wrong.
+	setVoters("")
+	require.NoError(t, o.At.Restart())
+	o.await("a leader in each group", func(status *kestrelv1.StatusResponse) bool {
+		return !slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return g.Leader == "" })
+	})
+	o.At.Stop()
+	require.NoError(t, errors.Join(o.At.Reboot(), o.At.Start()))
 	launchtest.WaitReady(t, o.Cluster)
 }

@@ -29,6 +29,8 @@ type Stamp struct {
 	Incarnation uint64 `json:"incarnation,omitempty,string"`
 	// Disk is drawn when a node first runs in a data directory that has been formatted, and is zero in any other.
 	Disk uint64 `json:"disk,omitempty,string"`
+	// Small says that a replica has led with fewer voters than its node's files suggest, so that its group does have so few.
+	Small bool `json:"small,omitempty"`
 	// Unconfirmed says that the data was there before the stamp, and that nothing has shown whose it is.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

@@ -1,5 +1,7 @@
 package host
 
+import "example.com/kestrel/internal/wire"
+
 // barred reports whether the replica must not stand in a recovery election.
 func (r *runner) barred() bool { return r.outgrown() || r.probation.barred() }
 
@@ -9,7 +11,7 @@ func (r *runner) barred() bool { return r.outgrown() || r.probation.barred() }
 // Say that a group grew from one voter to five. An image of the first site from before is one faulty disk of five,
 // and yet all of the membership that it holds. Barred, it waits for the group's leader, and catches up.
 func (r *runner) outgrown() bool {
-	if r.core.Quorum() > r.host.LeastVoters/2 {
+	if !r.small() || r.probation.stamp.Small {
 		return false
 	}
 	if !r.toldOfSize {
@@ -18,4 +20,23 @@ func (r *runner) outgrown() bool {
 			"cluster_voters", r.host.LeastVoters, "disk_quorum", r.core.Quorum())
 	}
 	return true
+}
+
+func (r *runner) small() bool { return r.core.Quorum() <= r.host.LeastVoters/2 }
+
+// confirmSize lifts the bar for good once the replica has led in spite of it, which takes a mark. Its group can no longer
+// grow, so no later image is outgrown. An example is a cluster of one site whose file lists two that never started.
+func (r *runner) confirmSize(status *wire.ReplicaStatus) {
+	stamp := &r.probation.stamp
+	if !status.Leading || stamp.Small || !r.small() {
+		return
+	}
+	// An earlier release may have left a growth half done.
+	if len(status.Desired.GetSites())/2 >= r.core.Quorum() || len(r.host.Mapped(r.id).GetDesired())/2 >= r.core.Quorum() {
+		return
+	}
+	stamp.Small = true
+	if err := r.writeStamp(); err != nil {
+		r.fail(err)
+	}
 }
