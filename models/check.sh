@@ -63,6 +63,9 @@ check voters 0 N=5 FIRST=7 SECOND=31 THIRD=28
 for broken in 1 3; do check voters $broken N=5 FIRST=7 SECOND=13 THIRD=25; done
 check voters 2 N=5 FIRST=7 SECOND=31 THIRD=28
 
+check permit 0
+for broken in 1 2 3 4 5 6; do check permit $broken; done
+
 check move 0 N=3 EPOCHS=4
 for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
 for broken in 0 1 2 3; do check retire $broken N=4 EPOCHS=4; done

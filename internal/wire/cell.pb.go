@@ -500,6 +500,7 @@ type Operation struct {
 	//	*Operation_RaiseFences
 	//	*Operation_Answered
 	//	*Operation_CopyDrains
+	//	*Operation_Touch
 	//	*Operation_AmendHosts
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
@@ -700,6 +701,15 @@ func (x *Operation) GetCopyDrains() *CopyDrains {
 	return nil
 }
 
+func (x *Operation) GetTouch() *Touch {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Touch); ok {
+			return x.Touch
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetAmendHosts() *hostwire.AmendHosts {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_AmendHosts); ok {
@@ -779,6 +789,10 @@ type Operation_CopyDrains struct {
 	CopyDrains *CopyDrains `protobuf:"bytes,20,opt,name=copy_drains,json=copyDrains,proto3,oneof"`
 }
 
+type Operation_Touch struct {
+	Touch *Touch `protobuf:"bytes,60,opt,name=touch,proto3,oneof"`
+}
+
 type Operation_AmendHosts struct {
 	AmendHosts *hostwire.AmendHosts `protobuf:"bytes,70,opt,name=amend_hosts,json=amendHosts,proto3,oneof"`
 }
@@ -808,6 +822,8 @@ func (*Operation_RaiseFences) isOperation_Kind() {}
 func (*Operation_Answered) isOperation_Kind() {}
 
 func (*Operation_CopyDrains) isOperation_Kind() {}
+
+func (*Operation_Touch) isOperation_Kind() {}
 
 func (*Operation_AmendHosts) isOperation_Kind() {}
 
@@ -2162,7 +2178,8 @@ type Result struct {
 	// With those: the TTL under which the session attached, which a later opening may not share.
 	TtlMs uint32 `protobuf:"varint,20,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// For an attach or acquire: as in SavedSession.
-	Overreaching  bool `protobuf:"varint,21,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
+	Overreaching  bool     `protobuf:"varint,21,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
+	Touched       *Touched `protobuf:"bytes,60,opt,name=touched,proto3" json:"touched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2356,6 +2373,13 @@ func (x *Result) GetOverreaching() bool {
 		return x.Overreaching
 	}
 	return false
+}
+
+func (x *Result) GetTouched() *Touched {
+	if x != nil {
+		return x.Touched
+	}
+	return nil
 }
 
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
@@ -4041,7 +4065,9 @@ type SessionRound struct {
 	SilentMs     uint32 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	SilentVoters uint32 `protobuf:"varint,4,opt,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
 	// For an expiry: a later session of its name that the leader hears.
-	Namesake      uint64 `protobuf:"fixed64,5,opt,name=namesake,proto3" json:"namesake,omitempty"`
+	Namesake uint64 `protobuf:"fixed64,5,opt,name=namesake,proto3" json:"namesake,omitempty"`
+	// For an expiry: if set, it does nothing unless this is the log index of the session's last touch.
+	Touched       *uint64 `protobuf:"varint,60,opt,name=touched,proto3,oneof" json:"touched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4107,6 +4133,13 @@ func (x *SessionRound) GetSilentVoters() uint32 {
 func (x *SessionRound) GetNamesake() uint64 {
 	if x != nil {
 		return x.Namesake
+	}
+	return 0
+}
+
+func (x *SessionRound) GetTouched() uint64 {
+	if x != nil && x.Touched != nil {
+		return *x.Touched
 	}
 	return 0
 }
@@ -4782,7 +4815,9 @@ type SavedSession struct {
 	// The highest Attach.read.
 	Read uint64 `protobuf:"varint,33,opt,name=read,proto3" json:"read,omitempty"`
 	// Leases outside its prefixes have been recalled since the last Attach.reclaim.
-	Overreaching  bool `protobuf:"varint,34,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
+	Overreaching bool `protobuf:"varint,34,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
+	// The log index of its last touch.
+	Touched       uint64 `protobuf:"varint,60,opt,name=touched,proto3" json:"touched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4962,6 +4997,13 @@ func (x *SavedSession) GetOverreaching() bool {
 		return x.Overreaching
 	}
 	return false
+}
+
+func (x *SavedSession) GetTouched() uint64 {
+	if x != nil {
+		return x.Touched
+	}
+	return 0
 }
 
 type SavedCell struct {
@@ -5732,7 +5774,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\"\xa9\x03\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\"\xa9\x03\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -5744,7 +5786,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
 	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12$\n" +
 	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\x124\n" +
-	"\alapsing\x18\t \x03(\v2\x1a.kestrel.wire.SessionRoundR\alapsing\"\x8b\a\n" +
+	"\alapsing\x18\t \x03(\v2\x1a.kestrel.wire.SessionRoundR\alapsing\"\xb8\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -5765,7 +5807,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\fraise_fences\x18\x10 \x01(\v2\x19.kestrel.wire.RaiseFencesH\x00R\vraiseFences\x124\n" +
 	"\banswered\x18\x13 \x01(\v2\x16.kestrel.wire.AnsweredH\x00R\banswered\x12;\n" +
 	"\vcopy_drains\x18\x14 \x01(\v2\x18.kestrel.wire.CopyDrainsH\x00R\n" +
-	"copyDrains\x12;\n" +
+	"copyDrains\x12+\n" +
+	"\x05touch\x18< \x01(\v2\x13.kestrel.wire.TouchH\x00R\x05touch\x12;\n" +
 	"\vamend_hosts\x18F \x01(\v2\x18.kestrel.wire.AmendHostsH\x00R\n" +
 	"amendHosts\x12\x18\n" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
@@ -5904,7 +5947,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aRESTORE\x10\x06\x12\a\n" +
 	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xc3\x05\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xf4\x05\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -5931,7 +5974,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\twithdrawn\x18\x12 \x03(\v2\x13.kestrel.wire.GrantR\twithdrawn\x12\x18\n" +
 	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
 	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\x12\"\n" +
-	"\foverreaching\x18\x15 \x01(\bR\foverreaching\"\x9a\x03\n" +
+	"\foverreaching\x18\x15 \x01(\bR\foverreaching\x12/\n" +
+	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\"\x9a\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -6139,13 +6183,16 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bacquires\x18\x03 \x03(\x06R\bacquires\x12\x14\n" +
 	"\x05dates\x18\x04 \x03(\x04R\x05dates\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\x9c\x01\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\xc7\x01\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12#\n" +
 	"\rsilent_voters\x18\x04 \x01(\rR\fsilentVoters\x12\x1a\n" +
-	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\"\x87\x01\n" +
+	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\x12\x1d\n" +
+	"\atouched\x18< \x01(\x04H\x00R\atouched\x88\x01\x01B\n" +
+	"\n" +
+	"\b_touched\"\x87\x01\n" +
 	"\x04Deal\x12-\n" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x12\x1a\n" +
 	"\babridged\x18\x02 \x01(\bR\babridged\x1a4\n" +
@@ -6226,7 +6273,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xef\x05\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\x89\x06\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -6255,7 +6302,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aopening\x18\x1f \x01(\x06R\aopening\x12\x1b\n" +
 	"\topened_at\x18  \x01(\x04R\bopenedAt\x12\x12\n" +
 	"\x04read\x18! \x01(\x04R\x04read\x12\"\n" +
-	"\foverreaching\x18\" \x01(\bR\foverreaching\x1aO\n" +
+	"\foverreaching\x18\" \x01(\bR\foverreaching\x12\x18\n" +
+	"\atouched\x18< \x01(\x04R\atouched\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x85\x04\n" +
@@ -6378,10 +6426,12 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Deal_Heir)(nil),           // 53: kestrel.wire.Deal.Heir
 	(*SavedSession_Notice)(nil), // 54: kestrel.wire.SavedSession.Notice
 	(*Shortage)(nil),            // 55: kestrel.wire.Shortage
-	(*hostwire.AmendHosts)(nil), // 56: kestrel.wire.AmendHosts
-	(*hostwire.HostsQuery)(nil), // 57: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 58: kestrel.wire.HostList
-	(*Episode)(nil),             // 59: kestrel.wire.Episode
+	(*Touch)(nil),               // 56: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 57: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 58: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 59: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 60: kestrel.wire.HostList
+	(*Episode)(nil),             // 61: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -6404,72 +6454,74 @@ var file_wire_cell_proto_depIdxs = []int32{
 	20, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
 	18, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	56, // 20: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
-	8,  // 21: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 22: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 23: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 24: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17, // 25: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,  // 26: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	36, // 27: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	23, // 28: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 29: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	24, // 30: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	35, // 31: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	35, // 32: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	24, // 33: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	2,  // 34: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	26, // 35: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	27, // 36: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	28, // 37: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	29, // 38: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	30, // 39: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	57, // 40: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	17, // 41: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,  // 42: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	35, // 43: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	32, // 44: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	24, // 45: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	33, // 46: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	34, // 47: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	36, // 48: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	58, // 49: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	3,  // 50: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	32, // 51: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 52: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	23, // 53: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	35, // 54: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	51, // 55: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	50, // 56: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	59, // 57: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	49, // 58: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	4,  // 59: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	43, // 60: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	38, // 61: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	37, // 62: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	39, // 63: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	58, // 64: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	9,  // 65: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 66: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 67: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	42, // 68: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	42, // 69: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	44, // 70: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 71: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	54, // 72: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	55, // 73: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 74: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 75: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	48, // 76: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 77: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	52, // 78: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 79: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 80: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	56, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	57, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	8,  // 22: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 23: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 24: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 25: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17, // 26: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,  // 27: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	36, // 28: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	23, // 29: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 30: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	24, // 31: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	35, // 32: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	35, // 33: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	24, // 34: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	58, // 35: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	2,  // 36: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	26, // 37: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	27, // 38: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	28, // 39: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	29, // 40: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	30, // 41: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	59, // 42: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	17, // 43: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,  // 44: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	35, // 45: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	32, // 46: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	24, // 47: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	33, // 48: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	34, // 49: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	36, // 50: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	60, // 51: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	3,  // 52: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	32, // 53: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 54: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	23, // 55: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	35, // 56: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	51, // 57: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	50, // 58: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	61, // 59: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	49, // 60: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	4,  // 61: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	43, // 62: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	38, // 63: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	37, // 64: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	39, // 65: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	60, // 66: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	9,  // 67: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 68: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 69: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	42, // 70: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	42, // 71: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	44, // 72: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 73: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	54, // 74: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	55, // 75: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 76: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 77: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	48, // 78: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 79: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	52, // 80: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 81: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 82: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -6477,6 +6529,7 @@ func file_wire_cell_proto_init() {
 	if File_wire_cell_proto != nil {
 		return
 	}
+	file_wire_permit_proto_init()
 	file_wire_history_proto_init()
 	file_wire_group_proto_init()
 	file_wire_cell_proto_msgTypes[1].OneofWrappers = []any{
@@ -6493,6 +6546,7 @@ func file_wire_cell_proto_init() {
 		(*Operation_RaiseFences)(nil),
 		(*Operation_Answered)(nil),
 		(*Operation_CopyDrains)(nil),
+		(*Operation_Touch)(nil),
 		(*Operation_AmendHosts)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
@@ -6506,6 +6560,7 @@ func file_wire_cell_proto_init() {
 		(*Query_Export)(nil),
 		(*Query_Hosts)(nil),
 	}
+	file_wire_cell_proto_msgTypes[34].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -231,7 +231,8 @@ type Envelope struct {
 	Born    uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
 	Lineage uint64 `protobuf:"fixed64,91,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// With a vote, a pledge, a recovery election or a seat: the sender's Identity.runs. Alone: the run that supersedes the receiver.
-	Runs          []*Run `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs          []*Run      `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
+	Withdrawal    *Withdrawal `protobuf:"bytes,60,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *Envelope) GetLineage() uint64 {
 func (x *Envelope) GetRuns() []*Run {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *Envelope) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		return x.Withdrawal
 	}
 	return nil
 }
@@ -3259,7 +3267,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xd9\x06\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x13wire/liveness.proto\"\x93\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -3279,7 +3287,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05probe\x18( \x01(\v2\x16.kestrel.wire.LogProbeR\x05probe\x12\x12\n" +
 	"\x04born\x18Z \x01(\x04R\x04born\x12\x18\n" +
 	"\alineage\x18[ \x01(\x06R\alineage\x12%\n" +
-	"\x04runs\x18\\ \x03(\v2\x11.kestrel.wire.RunR\x04runs\"G\n" +
+	"\x04runs\x18\\ \x03(\v2\x11.kestrel.wire.RunR\x04runs\x128\n" +
+	"\n" +
+	"withdrawal\x18< \x01(\v2\x18.kestrel.wire.WithdrawalR\n" +
+	"withdrawal\"G\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x18\n" +
@@ -3631,6 +3642,7 @@ var file_wire_group_proto_goTypes = []any{
 	(*ReplicaStatus_Peer)(nil), // 29: kestrel.wire.ReplicaStatus.Peer
 	(*Digest)(nil),             // 30: kestrel.wire.Digest
 	(*Silence)(nil),            // 31: kestrel.wire.Silence
+	(*Withdrawal)(nil),         // 32: kestrel.wire.Withdrawal
 }
 var file_wire_group_proto_depIdxs = []int32{
 	26, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
@@ -3646,38 +3658,39 @@ var file_wire_group_proto_depIdxs = []int32{
 	6,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	5,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
 	4,  // 12: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	26, // 13: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	10, // 14: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	18, // 15: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	1,  // 16: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	11, // 17: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	10, // 18: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	29, // 19: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	15, // 20: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 21: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	15, // 22: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 23: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	13, // 24: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	24, // 25: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	14, // 26: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	2,  // 27: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 28: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	22, // 29: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	20, // 30: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	10, // 31: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	4,  // 32: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	21, // 33: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	4,  // 34: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	24, // 35: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	10, // 36: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	27, // 37: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	23, // 38: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	27, // 39: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 13: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
+	26, // 14: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	10, // 15: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	18, // 16: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	1,  // 17: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	11, // 18: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	10, // 19: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	29, // 20: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	15, // 21: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 22: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	15, // 23: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 24: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	13, // 25: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	24, // 26: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	14, // 27: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	2,  // 28: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 29: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	22, // 30: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	20, // 31: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	10, // 32: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	4,  // 33: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	21, // 34: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	4,  // 35: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	24, // 36: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	10, // 37: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	27, // 38: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	23, // 39: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	27, // 40: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -3685,6 +3698,7 @@ func file_wire_group_proto_init() {
 	if File_wire_group_proto != nil {
 		return
 	}
+	file_wire_permit_proto_init()
 	file_wire_liveness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

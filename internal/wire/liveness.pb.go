@@ -51,7 +51,9 @@ type RenewalMessage struct {
 	// With renewals, or alone as a probe: the sender's clock. The answer repeats it, plus any wait for the beat.
 	StampUs uint64 `protobuf:"varint,15,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
 	// In an answer that no renewal asked for: a cell has ended a silence, and leases may not last until the next beat.
-	Urgent        bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// Alone: between a node and a sponsor.
+	Sponsor       *SponsorMessage `protobuf:"bytes,17,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *RenewalMessage) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *RenewalMessage) GetSponsor() *SponsorMessage {
+	if x != nil {
+		return x.Sponsor
+	}
+	return nil
 }
 
 // Renewal renews a session with some cells of one block, which is a run of consecutive cell IDs.
@@ -1128,7 +1137,7 @@ var File_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xbf\x04\n" +
+	"\x13wire/liveness.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xf7\x04\n" +
 	"\x0eRenewalMessage\x121\n" +
 	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x12\x18\n" +
 	"\acollect\x18\v \x01(\bR\acollect\x120\n" +
@@ -1147,7 +1156,8 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\x06served\x18\x0e \x01(\bR\x06served\x12\x18\n" +
 	"\astarved\x18F \x01(\bR\astarved\x12\x19\n" +
 	"\bstamp_us\x18\x0f \x01(\x04R\astampUs\x12\x16\n" +
-	"\x06urgent\x18\x10 \x01(\bR\x06urgentJ\x04\b\b\x10\t\"\xe1\x01\n" +
+	"\x06urgent\x18\x10 \x01(\bR\x06urgent\x126\n" +
+	"\asponsor\x18\x11 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsorJ\x04\b\b\x10\t\"\xe1\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1257,21 +1267,23 @@ var file_wire_liveness_proto_goTypes = []any{
 	(*DigestAck)(nil),      // 8: kestrel.wire.DigestAck
 	(*Confirmation)(nil),   // 9: kestrel.wire.Confirmation
 	(*Silence)(nil),        // 10: kestrel.wire.Silence
+	(*SponsorMessage)(nil), // 11: kestrel.wire.SponsorMessage
 }
 var file_wire_liveness_proto_depIdxs = []int32{
-	1, // 0: kestrel.wire.RenewalMessage.renewals:type_name -> kestrel.wire.Renewal
-	3, // 1: kestrel.wire.RenewalMessage.voters:type_name -> kestrel.wire.CellVoters
-	9, // 2: kestrel.wire.RenewalMessage.confirmations:type_name -> kestrel.wire.Confirmation
-	2, // 3: kestrel.wire.RenewalMessage.briefs:type_name -> kestrel.wire.Brief
-	8, // 4: kestrel.wire.RenewalMessage.ack:type_name -> kestrel.wire.DigestAck
-	6, // 5: kestrel.wire.Digest.calls:type_name -> kestrel.wire.RollCall
-	5, // 6: kestrel.wire.RollCall.roll:type_name -> kestrel.wire.Roll
-	7, // 7: kestrel.wire.DigestAck.answers:type_name -> kestrel.wire.RollAnswer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: kestrel.wire.RenewalMessage.renewals:type_name -> kestrel.wire.Renewal
+	3,  // 1: kestrel.wire.RenewalMessage.voters:type_name -> kestrel.wire.CellVoters
+	9,  // 2: kestrel.wire.RenewalMessage.confirmations:type_name -> kestrel.wire.Confirmation
+	2,  // 3: kestrel.wire.RenewalMessage.briefs:type_name -> kestrel.wire.Brief
+	8,  // 4: kestrel.wire.RenewalMessage.ack:type_name -> kestrel.wire.DigestAck
+	11, // 5: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
+	6,  // 6: kestrel.wire.Digest.calls:type_name -> kestrel.wire.RollCall
+	5,  // 7: kestrel.wire.RollCall.roll:type_name -> kestrel.wire.Roll
+	7,  // 8: kestrel.wire.DigestAck.answers:type_name -> kestrel.wire.RollAnswer
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_liveness_proto_init() }
@@ -1279,6 +1291,7 @@ func file_wire_liveness_proto_init() {
 	if File_wire_liveness_proto != nil {
 		return
 	}
+	file_wire_permit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

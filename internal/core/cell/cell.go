@@ -39,6 +39,7 @@ type Cell struct {
 	rationing bool
 	warden
 	hearsay
+	permits
 }
 
 // New starts a cell's replica from whatever its disk holds.
@@ -65,16 +66,22 @@ func (c *Cell) SetTime(now time.Duration) {
 	c.now, c.state.Now = now, now
 	c.Replica.SetTime(now)
 	c.witness.setTime(now, now-c.dueAt, c.InTouch())
+	if c.register != nil {
+		c.register.SetTime(now, c.InTouch(), c.Commits())
+	}
 	c.dueAt = max(c.dueAt, now)
 }
 
 // Receive takes any message but a digest from an authenticated site.
 func (c *Cell) Receive(from string, envelope *wire.Envelope) {
-	if envelope.Silence != nil {
+	switch {
+	case envelope.Withdrawal != nil:
+		c.onWithdrawal(envelope.Withdrawal)
+	case envelope.Silence != nil:
 		c.onSilence(from, c.now, envelope.Silence)
 		c.onHearsay(from, envelope.Silence)
 		c.witness.learn(c.now, envelope.Silence)
-	} else {
+	default:
 		c.Replica.Receive(from, envelope)
 	}
 }
@@ -95,14 +102,12 @@ func (c *Cell) advance() time.Duration {
 	if busy {
 		c.Hurry()
 	}
-	// A voter that is copying the state would not see its request applied.
-	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" && !c.Fetching() {
-		c.clearAt, busy = c.now+clearRetry, true
-		c.clear()
+	if c.register != nil && c.reviewPermits() {
+		busy = true
 	}
-	c.report()
-	c.warn()
-	c.inquire()
+	if !c.obeysPermits() && c.timeSilences() {
+		busy = true
+	}
 	if c.Leading() && c.judge() {
 		busy = true
 	}
@@ -116,7 +121,26 @@ func (c *Cell) advance() time.Duration {
 	if c.prepareBurst() {
 		return c.now
 	}
-	return min(next, c.scanAt)
+	if c.register != nil {
+		next = min(next, c.judgeAt)
+	}
+	if !c.obeysPermits() {
+		next = min(next, c.scanAt)
+	}
+	return next
+}
+
+// timeSilences does a voter's part in the relays' protocol, and reports whether it has proposed anything.
+func (c *Cell) timeSilences() (proposed bool) {
+	// A voter that is copying the state would not see its request applied.
+	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" && !c.Fetching() {
+		c.clearAt, proposed = c.now+clearRetry, true
+		c.clear()
+	}
+	c.report()
+	c.warn()
+	c.inquire()
+	return proposed
 }
 
 // clear deals with whatever an earlier run of this voter reported. A new round for all is the quickest

@@ -106,6 +106,9 @@ func (c *Cell) takeWord(id lease.SessionID, from string, said word) {
 
 // stands reports whether a session has a standing, by this voter's own hearing or by a majority's.
 func (c *Cell) stands(session lease.Session, least standing) bool {
+	if c.obeysPermits() {
+		return c.standsByPermit(session.ID, least)
+	}
 	if found := c.cases[session.ID]; found != nil && found.round == session.Round && found.proposed {
 		return false
 	}

@@ -20,11 +20,9 @@ func (c *Cell) explain(expiries []*wire.SessionRound) {
 			silent[region]++
 		}
 	}
-	c.witness.Lock()
-	defer c.witness.Unlock()
 	for _, named := range expiries {
 		session, _ := c.state.Session(lease.SessionID(named.Session))
-		named.SilentMs = uint32(c.witness.voter.Unheard(session.ID).Milliseconds())
+		named.SilentMs = uint32(c.state.Unheard(session.ID).Milliseconds())
 		if region := c.Geography.RegionOf(session.Site); !heard[region] {
 			named.SilentVoters = silent[region]
 		}

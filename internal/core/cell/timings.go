@@ -41,6 +41,8 @@ const (
 	checkAfter = 3 * limits.RenewalPeriod
 	checkPause = time.Second
 	checkLasts = 10 * time.Second
+	// A voter proposes an expiry itself if the leader has left it for this long.
+	deputyAfter = time.Second
 	// A voter that has been silent this long is taken to have gone with its region's controllers.
 	voterGoneAfter = time.Second
 )

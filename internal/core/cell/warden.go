@@ -140,6 +140,9 @@ func (c *Cell) judge() bool {
 
 // verdicts returns the expiries, keeps and lapses that are due, and how many leases the expiries end.
 func (c *Cell) verdicts() (command *wire.Command, held int) {
+	if c.obeysPermits() {
+		return c.dueExpiries()
+	}
 	command = &wire.Command{}
 	if !c.reopened {
 		return command, 0
@@ -186,11 +189,18 @@ func (c *Cell) submit(command *wire.Command) {
 	c.recalling = c.recalling || len(command.Recalls) > 0
 	heldUntil := time.Duration(0)
 	for _, named := range command.Expire {
-		heldUntil = max(heldUntil, c.beliefEnds(c.cases[lease.SessionID(named.Session)], limits.MostHold))
+		id := lease.SessionID(named.Session)
+		ends := c.ending[id]
+		if !c.obeysPermits() {
+			ends = c.beliefEnds(c.cases[id], limits.MostHold)
+			c.noteExpiry(id, ends)
+		}
+		heldUntil = max(heldUntil, ends)
 	}
 	c.propose(command, heldUntil, func(applied bool) {
 		// If the command was lost, the repeated reports open its cases again.
 		for _, named := range slices.Concat(command.Expire, command.Keep) {
+			delete(c.ending, lease.SessionID(named.Session))
 			if found := c.cases[lease.SessionID(named.Session)]; found != nil {
 				found.proposed = false
 			}
@@ -245,7 +255,7 @@ func (c *Cell) sitesWithCutOwners() map[string]bool {
 
 func (c *Cell) cutOwners() (owners []lease.Session) {
 	c.state.Sessions(func(session lease.Session) bool {
-		if session.Held > 0 && c.witness.cutOff(session.ID) {
+		if session.Held > 0 && c.cutOff(session.ID) {
 			owners = append(owners, session)
 		}
 		return true

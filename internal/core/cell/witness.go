@@ -73,6 +73,9 @@ func (c *Cell) brief() {
 	replaying := !w.vouching
 	w.stance = next
 	if c.state.TakeSessionsChanged() {
+		if c.register != nil {
+			c.register.Copy(c.sessionsAndSuspects)
+		}
 		w.voter.Copy(func(visit func(lease.Session) bool) {
 			c.state.Sessions(func(session lease.Session) bool {
 				if replaying {

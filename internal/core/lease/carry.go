@@ -83,7 +83,12 @@ func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 		if seen[id] {
 			return
 		}
-		if seen[id] = true; s.sessions[SessionID(id)] != nil {
+		if seen[id] = true; s.Spent != nil {
+			spent := s.Spent(s.Session(SessionID(id)))
+			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(spent.Milliseconds())})
+			return
+		}
+		if s.sessions[SessionID(id)] != nil {
 			unheard = min(unheard, s.Unheard(SessionID(id)))
 		}
 		since, lapsing := h.lapsing[SessionID(id)]

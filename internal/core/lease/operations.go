@@ -9,6 +9,9 @@ import (
 
 // execute applies an operation unless it has been applied before.
 func (s *State) execute(operation *wire.Operation) *wire.Result {
+	if touch := operation.GetTouch(); touch != nil {
+		return s.touch(touch)
+	}
 	// The steps of a move and the founding of a home guard themselves against repeats. Their IDs can
 	// be foreseen, so a receipt under one is a client's.
 	guarded := s.current() && (operation.GetMove() != nil || operation.GetAddHome() != nil)

@@ -220,7 +220,7 @@ func (s *State) inRound(named *wire.SessionRound) *session {
 
 func (s *State) expire(expired []*wire.SessionRound) {
 	for _, named := range expired {
-		if c := s.inRound(named); c != nil {
+		if c := s.inRound(named); c != nil && !c.touchedSince(named) {
 			if held := c.records.Len(); held > 0 {
 				s.saved.Failovers++
 				s.saved.FailoverRecords += uint64(held)
@@ -283,7 +283,9 @@ type Session struct {
 	Pool string
 	// Attachment, Round, AdoptedAt and ArrivedAt are log indexes; Newest and Barrier are stream positions.
 	Attachment, Round, AdoptedAt, ArrivedAt, Newest, Barrier uint64
-	Held, Room                                               int
+	// Touched is the log index of its last touch.
+	Touched    uint64
+	Held, Room int
 	// Idle says that it holds and awaits nothing.
 	Idle bool
 	// Arrivals has, oldest first, all that has started its timer after the log index ListedSince.
@@ -297,6 +299,7 @@ func (s *State) describeSession(c *session) Session {
 	d := c.described
 	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
 	d.Held, d.Room, d.Idle, d.Arrivals, d.ListedSince = c.held, c.room(), c.idle(), c.arrivals, c.listedSince
+	d.Touched = c.Touched
 	return d
 }
 

@@ -12,6 +12,7 @@ import (
 const (
 	operationsField                                 = 1              // Of a Command.
 	attachField, detachField, drainField, moveField = 10, 11, 13, 15 // Of an Operation.
+	touchField                                      = 60             // Of an Operation.
 	stepField                                       = 1              // Of a MoveStep.
 )
 
@@ -28,11 +29,11 @@ func (s *State) IsBarrier(encoded []byte) bool {
 	})
 }
 
-// Incidental reports whether a command does no more than attach, drain or detach sessions, or move a home.
+// Incidental reports whether a command does no more than attach, touch, drain or detach sessions, or move a home.
 func (s *State) Incidental(encoded []byte) bool {
 	always := func([]byte) bool { return true }
 	substantial := func(operation []byte) bool {
-		return !slices.ContainsFunc([]protowire.Number{attachField, detachField, drainField, moveField}, func(kind protowire.Number) bool {
+		return !slices.ContainsFunc([]protowire.Number{attachField, detachField, drainField, moveField, touchField}, func(kind protowire.Number) bool {
 			return anyField(operation, kind, protowire.BytesType, always)
 		})
 	}

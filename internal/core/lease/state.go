@@ -35,6 +35,10 @@ type State struct {
 	Unfit func(SessionID) bool
 	// Unheard, if set, is how long a session has been silent. It is local, and bears only on exports and statistics.
 	Unheard func(SessionID) time.Duration
+	// Touched, if set, hears of each touch of an attached session as it is applied. It is local.
+	Touched func(Session, *wire.Touch_Session)
+	// Spent, if set, replaces Unheard in exports: it is how much of the longest permit a session has used up.
+	Spent func(session Session, attached bool) time.Duration
 	// Now is the replica's clock, read after it had the entry or snapshot that it applies. It is local, like Unheard.
 	Now time.Duration
 

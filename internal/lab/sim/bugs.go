@@ -35,12 +35,14 @@ const (
 	namesReceipts  bug = "receipts under the caller's name"
 	ignoresReturns bug = "a late failback that is believed"
 	hidesDeclines  bug = "a cell that does not know who declines"
+	// shortensPermits has a node believe in a permit for longer than it told the cell.
+	shortensPermits bug = "a permit that the cell takes for shorter"
 	// ignoresHold has callers learn of an expiry as soon as it is applied.
 	ignoresHold bug = "heirs that do not wait"
 )
 
 func (b bug) altersCommands() bool {
-	return b == skipsFenceCheck || b == dropsDrains || b == dropsGrants || b == hidesDeclines
+	return b == skipsFenceCheck || b == dropsDrains || b == dropsGrants || b == shortensPermits || b == hidesDeclines
 }
 
 // tamper changes a message on its way into a replica, to the same effect as a planted bug in there.
@@ -72,6 +74,10 @@ func (w *world) tamperWith(op *wire.Operation) {
 	case w.bug == skipsFenceCheck:
 		for _, mutation := range op.GetWrite().GetMutations() {
 			mutation.Fence = w.model.records[mutation.Key].fence
+		}
+	case w.bug == shortensPermits:
+		for _, touched := range op.GetTouch().GetSessions() {
+			touched.LastsMs /= 2
 		}
 	case w.bug == dropsDrains && page != nil:
 		page.Sessions = nil

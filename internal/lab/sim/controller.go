@@ -107,6 +107,10 @@ func (c *controller) renew() {
 	c.sent = append(c.sent, [2]time.Duration{c.clock(), c.w.now})
 	s, sequence, links := c.site, uint64(len(c.sent)), c.links
 	s.run(func() {
+		if s.w.obeysPermits {
+			s.permits.renew(c, sequence, links)
+			return
+		}
 		s.renewals.Open(c.session, time.Duration(c.spec.TtlMs)*time.Millisecond)
 		for cell, k := range links {
 			if k.attached() || k.attaching > 0 {
@@ -132,6 +136,9 @@ func (c *controller) renew() {
 func (c *controller) untilRenewal() time.Duration {
 	if !c.site.running() {
 		return limits.RenewalPeriod
+	}
+	if c.w.obeysPermits {
+		return beat.Wait(0, c.site.permits.holder.UntilBeat(c.site.clock()))
 	}
 	return beat.Wait(0, c.site.renewals.UntilBeat(c.site.clock()))
 }

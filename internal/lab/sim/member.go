@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/core/cell"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
@@ -89,6 +90,9 @@ func (m *member) open(config replica.Config) (err error) {
 	core, err := cell.New(config, m.site, &sync.Mutex{}, m.site.clock())
 	if err == nil {
 		m.core, m.driver = core.Replica, core
+		if m.site.w.obeysPermits {
+			core.UsePermits(permit.Obeyed)
+		}
 	}
 	return err
 }

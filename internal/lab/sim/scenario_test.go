@@ -27,6 +27,7 @@ func scriptIn(t *testing.T, fleet shape, seed uint64, act func(s scene)) {
 	t.Helper()
 	w := newWorld(seed, story(t))
 	w.shape, w.quiet = fleet, true
+	w.obeysPermits = w.obeysPermits || *allPermits
 	require.NoError(t, w.play(func() {
 		w.found()
 		s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[len(w.sites)-1])}

@@ -18,10 +18,11 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 133, "how many seeds to run")
-	slowGrant = flag.Duration("slow", grantWithin, "name the seeds whose grant takes longer than this")
-	tracing   = flag.Bool("story", false, "print everything that happens")
+	firstSeed  = flag.Uint64("seed", 1, "the first seed")
+	seedCount  = flag.Uint64("seeds", 133, "how many seeds to run")
+	slowGrant  = flag.Duration("slow", grantWithin, "name the seeds whose grant takes longer than this")
+	allPermits = flag.Bool("permits", false, "run TestSeeds and the scripts with permits in place of relays")
+	tracing    = flag.Bool("story", false, "print everything that happens")
 )
 
 // Fewer than maxLostShare of the runs may lose their majority to a change of voters, out of at least rateSeeds.
@@ -70,7 +71,7 @@ func TestSeeds(t *testing.T) {
 	var total Counts
 	trace := story(t)
 	check := func(seed uint64) bool {
-		outcome := Run(seed, trace)
+		outcome := runIn(seed, trace, "", *allPermits)
 		mu.Lock()
 		defer mu.Unlock()
 		total.Add(outcome.Counts)

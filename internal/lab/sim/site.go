@@ -45,6 +45,7 @@ type site struct {
 
 	members  [cellCount]*member
 	renewals *liveness.Node
+	permits  *permits
 	armed    time.Duration
 	router   *router
 	gauge    strain.Gauge
@@ -102,6 +103,9 @@ func (s *site) start() {
 		layout.Ring = append(layout.Ring, candidate.name)
 	}
 	s.renewals = liveness.NewNode(s, &s.roster, s.name, func() *relays.Layout { return layout })
+	if s.w.obeysPermits {
+		s.permits = s.newPermits()
+	}
 	for cell := range cellCount {
 		if s.images[cell] != nil || s.founds[cell] != nil {
 			s.startMember(cell)
@@ -146,7 +150,12 @@ func (s *site) deliver(p packet) {
 		case transport.KindBreak:
 			s.router.with(func() { s.router.core.Broke(p.from.name) })
 		default:
-			news := s.renewals.Receive(s.clock(), p.from.name, decode[wire.RenewalMessage](p.payload))
+			message := decode[wire.RenewalMessage](p.payload)
+			if message.Sponsor != nil {
+				s.permits.receive(p.from.name, message.Sponsor)
+				return
+			}
+			news := s.renewals.Receive(s.clock(), p.from.name, message)
 			s.advanceRenewals()
 			for _, confirmation := range news {
 				if c := s.w.controller(confirmation.Session); c != nil {

@@ -41,8 +41,11 @@ const (
 // Renewals keeps sessions alive with cells. Its methods never block, and it holds no lock while it
 // calls confirmed.
 type Renewals interface {
-	Open(session uint64, ttl time.Duration, confirmed func([]*wire.Confirmation))
+	Open(session uint64, ttl time.Duration, origin string, confirmed func([]*wire.Confirmation))
 	Follow(session uint64, cell group.ID, holds bool)
+	Attached(session uint64, cell group.ID, attachment uint64)
+	Behind(session uint64, cells []group.ID)
+	BeliefLasts(ttl time.Duration) time.Duration
 	Unfollow(session uint64, cell group.ID)
 	Renew(session, sequence uint64, way liveness.Way, only ...group.ID)
 	UntilBeat() time.Duration

@@ -101,6 +101,8 @@ type session struct {
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
 	briefRepeats      bool
+	// owing is the cells whose events the node's renewer has been told are overdue.
+	owing []group.ID
 	// pages is the events that wait to be sent, at most one answer for each link.
 	pages []page
 	// answers has yet to be confirmed to the cells, and withdrawn holds the leases that are about to be cancelled.
@@ -264,6 +266,7 @@ func (s *session) adopt(l *link, attachment uint64) {
 	s.tell(l)
 	if l.attached() {
 		s.follow(l, false)
+		s.server.config.Renewals.Attached(s.who.session, l.cell, attachment)
 		s.read(l)
 	}
 }

@@ -240,7 +240,7 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 	}
 	s = newSession(g, who, controller, mark, held)
 	g.sessions[who.session] = s
-	g.config.Renewals.Open(who.session, time.Duration(controller.TtlMs)*time.Millisecond, s.confirmed)
+	g.config.Renewals.Open(who.session, time.Duration(controller.TtlMs)*time.Millisecond, controller.Site, s.confirmed)
 	return s, nil
 }
 

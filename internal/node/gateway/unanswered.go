@@ -74,7 +74,8 @@ func (s *session) cancelWithdrawn(l *link, result *wire.Result) {
 			continue
 		}
 		s.withdrawn[name] = true
-		time.AfterFunc(time.Duration(max(s.controller.TtlMs, result.TtlMs))*time.Millisecond+withdrawalMargin, func() {
+		belief := s.server.config.Renewals.BeliefLasts(time.Duration(max(s.controller.TtlMs, result.TtlMs)) * time.Millisecond)
+		time.AfterFunc(belief+withdrawalMargin, func() {
 			s.mu.Lock()
 			defer s.unlock()
 			if delete(s.withdrawn, name); !s.closed {

@@ -1,0 +1,31 @@
+package lease
+
+import "example.com/kestrel/internal/wire"
+
+// touch gives permits to those of a node's sessions that are attached. It leaves no receipt: a repeat only makes
+// the cell wait longer than the node believes.
+func (s *State) touch(touch *wire.Touch) *wire.Result {
+	count := len(touch.Sessions)
+	answer := &wire.Touched{Index: s.index, Attachments: make([]uint64, count), Newest: make([]uint64, count), Barriers: make([]uint64, count)}
+	for i, touched := range touch.Sessions {
+		c := s.sessions[SessionID(touched.Session)]
+		if c == nil {
+			continue
+		}
+		c.Touched = s.index
+		// Nothing has changed that would call for a new copy of the sessions.
+		s.unsaved.sessions[c.id] = struct{}{}
+		answer.Attachments[i] = c.Attachment
+		answer.Newest[i] = c.Newest
+		answer.Barriers[i] = c.Barrier
+		if s.Touched != nil {
+			s.Touched(s.describeSession(c), touched)
+		}
+	}
+	return &wire.Result{Touched: answer}
+}
+
+// touchedSince reports whether the session has a permit that whoever proposed its expiry had not seen.
+func (c *session) touchedSince(expiry *wire.SessionRound) bool {
+	return expiry.Touched != nil && *expiry.Touched != c.Touched
+}

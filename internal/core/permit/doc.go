@@ -1,0 +1,35 @@
+// Package permit decides when a controller may believe in its leases, and when a cell may end its session.
+// It has pure state machines for three roles: a node's [Holder], a [Sponsor], and a cell's [Register].
+//
+// # The contract
+//
+//  1. Permit. Every 3 s a node sends each of a session's cells a touch, which is an empty write. A saved touch
+//     is a permit. It lasts 10 s from the last moment at which the controller renewed with its writes passing, and
+//     the node had an answer from the cell. A TTL of over 9 s makes that up to 11 s.
+//  2. Support. Every 200 ms a node sends the session's renewals to three sponsors, one in each of the cell's
+//     regions. Each answers under a random number, its support. After a TTL of silence it withdraws that number for
+//     good, and tells the cell's voters. A permit names three supports, or none.
+//  3. One believer. A renewal is confirmed if its TTL ends within a permit, and two of that permit's supports
+//     have answered it, if it names any. A cell ends a session when every permit has run out or lost two supports.
+//  4. Lateness. Whoever has unread input, or has been paused, judges nobody for that time. Whoever is answered late
+//     asks for more time. Nobody sends more.
+//
+// Rule 1 alone gives a failover within 15 s, and needs only the record's cell. It is the one rule for every partial
+// failure: no write, no permit. Rule 2 only adds speed. So wherever it is in doubt it does nothing: a sponsor that
+// restarts withdraws nothing, a voter that has been out of touch ignores withdrawals, and a replica that starts
+// assumes a new permit that names none. A home that moves takes along the time that its sessions have left.
+//
+// # Why belief ends first
+//
+// A node counts a permit from the touch's sending, and a replica from its saving. Any two of three supports share
+// one with any other two, and a withdrawal says how long its last answer may be believed. An expiry names the
+// session's last touch, and does nothing if the log has a later one. So any one voter's dates will do. Lost, repeated
+// and reordered messages can only delay a confirmation or an expiry. Clock rates may differ by 1%.
+//
+// A permit may have been given before a lease was taken from the session. Whoever waits for the end of a belief
+// without an expiry must therefore wait for [Longest], and not for a TTL.
+//
+// # What is saved
+//
+// The log index of each session's last touch. All times are local, and start again with the process.
+package permit

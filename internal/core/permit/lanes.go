@@ -1,0 +1,223 @@
+package permit
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// lane is a node's way to the sponsor at one post. A stand-in replaces a silent sponsor, and is never added to it.
+type lane struct {
+	post       Post
+	candidates []string
+	// at is the place of the one in use, which has left the node unanswered since askedAt, or Never.
+	at                         int
+	askedAt, heardAt, probedAt time.Duration
+	// cells are those whose permits may name its supports.
+	cells cellSet
+	used  bool
+}
+
+func (l *lane) site() string { return l.candidates[l.at] }
+
+// heard takes any answer. One from the first candidate brings the lane back to it, so that all nodes come to agree.
+func (h *Holder) heard(now time.Duration, l *lane, from string) {
+	if from == l.candidates[0] && l.at > 0 {
+		h.replace(l, 0)
+	}
+	if from == l.site() {
+		l.askedAt = Never
+		l.heardAt = now
+	}
+}
+
+// replace changes a lane's sponsor. The old one must not tell of the silence that follows: if two did so before the
+// next touch was saved, a healthy session would end.
+func (h *Holder) replace(l *lane, with int) {
+	var left []uint64
+	for _, s := range h.sessions {
+		if s.uses(l) {
+			left = append(left, s.id)
+		}
+	}
+	for some := range slices.Chunk(left, sessionsPerDatagram) {
+		h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: &wire.SponsorMessage{Closed: some}})
+	}
+	l.at = with
+	l.askedAt = Never
+}
+
+func (s *session) uses(l *lane) bool {
+	return slices.ContainsFunc(s.backings, func(b *backing) bool { return b.lane == l })
+}
+
+// plan gives each link its panel, and drops whatever no permit needs any more.
+func (h *Holder) plan(now time.Duration) {
+	h.planAt = now + touchGap
+	h.cells = slices.DeleteFunc(h.cells, func(c *cell) bool { return len(c.links) == 0 && c.pending == nil })
+	for _, c := range h.cells {
+		c.posts, c.known = h.geography.Posts(c.id)
+	}
+	for _, l := range h.lanes {
+		l.used = false
+		l.cells = cellSet{}
+	}
+	for _, s := range h.sessions {
+		h.planSession(now, s)
+	}
+	h.lanes = slices.DeleteFunc(h.lanes, func(l *lane) bool { return !l.used })
+}
+
+func (h *Holder) planSession(now time.Duration, s *session) {
+	for _, p := range s.panels {
+		p.used = false
+	}
+	for _, b := range s.backings {
+		b.used = false
+	}
+	// Where the session only stands by, no failover waits for it, and the sponsors of any other cell will do.
+	var usual *cell
+	for _, l := range s.links {
+		if l.cell.known && (usual == nil || l.holds) {
+			usual = l.cell
+			if l.holds {
+				break
+			}
+		}
+	}
+	panels := map[Posts]*panel{}
+	for _, l := range s.links {
+		c := usual
+		if l.holds && l.cell.known {
+			c = l.cell
+		}
+		l.panel = nil
+		if c != nil && panels[c.posts] == nil {
+			panels[c.posts] = h.panelFor(now, s, c.posts)
+		}
+		if c != nil {
+			l.panel = panels[c.posts]
+		}
+		for _, p := range [...]*panel{l.panel, l.permit.panel, l.asked.panel} {
+			p.use(l)
+		}
+	}
+	s.panels = slices.DeleteFunc(s.panels, func(p *panel) bool { return !p.used })
+	s.backings = slices.DeleteFunc(s.backings, func(b *backing) bool { return !b.used })
+}
+
+// use keeps a panel, if there is one, for the sake of a link.
+func (p *panel) use(l *link) {
+	if p == nil {
+		return
+	}
+	p.used = true
+	for _, b := range p.backings {
+		b.used = true
+		b.lane.used = true
+		b.lane.cells.add(l.cell.id)
+	}
+}
+
+func (h *Holder) panelFor(now time.Duration, s *session, posts Posts) *panel {
+	var backings [sponsorCount]*backing
+	for i, post := range posts {
+		backings[i] = s.backingFor(h.laneFor(s.origin, post))
+	}
+	for _, p := range s.panels {
+		if p.backings == backings {
+			return p
+		}
+	}
+	made := &panel{backings: backings, madeAt: now, askedAt: Never}
+	s.panels = append(s.panels, made)
+	return made
+}
+
+func (h *Holder) laneFor(origin string, post Post) *lane {
+	candidates := h.geography.Candidates(origin, post)
+	for _, l := range h.lanes {
+		if l.post == post && slices.Equal(l.candidates, candidates) {
+			return l
+		}
+	}
+	made := &lane{post: post, candidates: candidates, askedAt: Never, heardAt: longAgo}
+	h.lanes = append(h.lanes, made)
+	return made
+}
+
+func (s *session) backingFor(l *lane) *backing {
+	for _, b := range s.backings {
+		if b.lane == l {
+			return b
+		}
+	}
+	made := &backing{lane: l}
+	s.backings = append(s.backings, made)
+	return made
+}
+
+// sendRenewals sends each sponsor the renewals that are due.
+func (h *Holder) sendRenewals(now time.Duration) {
+	for _, l := range h.lanes {
+		h.steer(now, l)
+		var due []*session
+		for _, s := range h.sessions {
+			if s.due && s.uses(l) {
+				due = append(due, s)
+			}
+		}
+		for some := range slices.Chunk(due, sessionsPerDatagram) {
+			l.askedAt = min(l.askedAt, now)
+			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: encodeRenewals(now, some, l.cells)})
+		}
+	}
+	for _, s := range h.sessions {
+		if s.due {
+			for _, p := range s.panels {
+				p.askedAt = min(p.askedAt, now)
+			}
+		}
+		s.due = false
+	}
+	h.due = 0
+	h.sentAt = now
+}
+
+// steer replaces a sponsor that is silent beside two that answer, and probes the first while it is away.
+// A deaf node must keep its sponsors for as long as its permits last, since their withdrawal is what ends those early.
+func (h *Holder) steer(now time.Duration, l *lane) {
+	answering := 0
+	for _, other := range h.lanes {
+		if now-other.heardAt < 2*period {
+			answering++
+		}
+	}
+	silence := now - l.askedAt
+	if len(l.candidates) > 1 && (silence >= replaceAfter && answering >= 2 || silence >= permitTime) {
+		h.replace(l, (l.at+1)%len(l.candidates))
+		l.probedAt = now
+		h.Replacements++
+	}
+	if l.at > 0 && now-l.probedAt >= replaceAfter {
+		l.probedAt = now
+		h.out.ToNode(l.candidates[0], &wire.RenewalMessage{Sponsor: &wire.SponsorMessage{}})
+	}
+}
+
+func encodeRenewals(now time.Duration, sessions []*session, cells cellSet) *wire.SponsorMessage {
+	message := &wire.SponsorMessage{Blocks: cells.blocks, BlockCells: cells.bits}
+	for _, s := range sessions {
+		ttl := s.ttl
+		if s.deaf(now) {
+			ttl = 0
+		}
+		message.Sessions = append(message.Sessions, s.id)
+		message.Blocked = append(message.Blocked, s.blocked)
+		message.Sequences = append(message.Sequences, s.newest().sequence)
+		message.TtlsMs = append(message.TtlsMs, uint32(ttl.Milliseconds()))
+		message.PatienceMs = append(message.PatienceMs, uint32(s.patienceAt(now).Milliseconds()))
+	}
+	return message
+}

@@ -1,0 +1,356 @@
+package permit
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// A session has at most so many permits, and notices of so many supports. Further permits merge into one that
+// names none, and further notices are dropped. Either only costs speed.
+const mostPermits, mostNotices = 8, 16
+
+// Register is one replica's account of its cell's permits.
+type Register struct {
+	entries map[lease.SessionID]*entry
+	// order has them in the order of their IDs, as of the last Copy.
+	order []*entry
+	now   time.Duration
+	// outOfTouchAt is when the replica last heard no majority.
+	outOfTouchAt time.Duration
+	// served adds up the time for which the cell has been serving.
+	served  time.Duration
+	serving bool
+}
+
+type entry struct {
+	id                    lease.SessionID
+	attachment, adoptedAt uint64
+	ttl, attachedAt       time.Duration
+	// permits has the newest last.
+	permits []saved
+	notices []notice
+	// These name no supports, and stand for permits that this replica has not seen.
+	brought      []brought
+	assumedUntil time.Duration
+	// The next touch is due at dueAt, when the cell had served for servedWhenDue. That is Never until then.
+	dueAt, servedWhenDue time.Duration
+	// provenUntil is when the session's touches stop showing that it could act on a grant.
+	provenUntil time.Duration
+	dropped     bool
+}
+
+// saved is a permit as a cell knows it.
+type saved struct {
+	names []uint64
+	ends  time.Duration
+}
+
+// brought is the permits of another cell, for the leases of a home that came at a log index.
+type brought struct {
+	home  string
+	index uint64
+	ends  time.Duration
+}
+
+// notice is a sponsor's warning, which stands until a time, or its withdrawal, after which belief ends at that time.
+type notice struct {
+	support            uint64
+	withdrawn, blocked bool
+	at, until          time.Duration
+}
+
+// Verdict says that a session may be ended.
+type Verdict struct {
+	Session lease.SessionID
+	// BeliefEnds is at most a hold away. No heir may act before it.
+	BeliefEnds time.Duration
+	// Withdrawn says that the newest permit has lost its supports. Otherwise it has run out.
+	Withdrawn bool
+}
+
+// Standing is what a cell makes of a session as an heir. Each includes those before it.
+type Standing uint8
+
+const (
+	// Missing sessions have sponsors that miss them.
+	Missing Standing = iota
+	// Present ones have not lately shown that their writes pass.
+	Present
+	// Fit ones may be given records.
+	Fit
+	// Steady ones have been attached for a while, and may have their own records back.
+	Steady
+)
+
+// NewRegister returns an empty register.
+func NewRegister(now time.Duration) *Register {
+	return &Register{entries: map[lease.SessionID]*entry{}, now: now, outOfTouchAt: longAgo}
+}
+
+// SetTime comes before the calls of that time, which must have been read after their entries and messages came.
+// A cell serves while it has a leader that can commit.
+func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
+	assert(now >= r.now, "time does not go back")
+	// A longer step was a pause, in which touches may have come that are still unread.
+	step := min(now-r.now, period+gather)
+	r.now = now
+	if !inTouch {
+		r.outOfTouchAt = now
+	}
+	if serving && r.serving {
+		r.served += step
+	}
+	r.serving = serving
+}
+
+// Copy brings the register up to date with all the cell's sessions, in the order of their IDs.
+func (r *Register) Copy(sessions func(visit func(lease.Session) bool)) {
+	for _, e := range r.entries {
+		e.dropped = true
+	}
+	r.order = r.order[:0]
+	sessions(func(session lease.Session) bool {
+		r.order = append(r.order, r.update(session))
+		return true
+	})
+	for id, e := range r.entries {
+		if e.dropped {
+			delete(r.entries, id)
+		}
+	}
+}
+
+func (r *Register) update(session lease.Session) *entry {
+	e := r.entries[session.ID]
+	isNew := e == nil || e.attachment != session.Attachment
+	if isNew {
+		e = &entry{id: session.ID, attachment: session.Attachment, ttl: session.TTL, attachedAt: r.now, provenUntil: longAgo}
+		r.entries[session.ID] = e
+		// The answer to an attach is believed for a TTL. A home that attaches a session gives none.
+		first := saved{ends: r.now + session.TTL}
+		if session.ListedSince == 0 {
+			first.ends = r.now
+		}
+		e.add(first)
+		e.expect(r.now)
+	}
+	// A restart or a snapshot hides touches, and the arrivals of homes.
+	hidden := session.ListedSince > max(e.adoptedAt, e.attachment) || isNew && session.ListedSince > 0
+	if hidden && e.adoptedAt != session.AdoptedAt {
+		e.assumedUntil = r.now + Longest
+	}
+	e.welcome(r.now, session)
+	e.dropped = false
+	return e
+}
+
+// welcome keeps the permits that arriving homes have brought from their old cells.
+func (e *entry) welcome(now time.Duration, session lease.Session) {
+	e.brought = slices.DeleteFunc(e.brought, func(b brought) bool { return b.ends <= now && b.index < e.adoptedAt })
+	for _, arrival := range session.Arrivals {
+		ends := now + Longest - arrival.Spent
+		i := slices.IndexFunc(e.brought, func(b brought) bool { return b.index == arrival.Index && b.home == arrival.Home })
+		if i >= 0 {
+			e.brought[i].ends = min(e.brought[i].ends, ends)
+		} else if arrival.Index >= e.adoptedAt {
+			e.brought = append(e.brought, brought{arrival.Home, arrival.Index, ends})
+		}
+	}
+	e.adoptedAt = session.AdoptedAt
+}
+
+// Spent is what a home that leaves says of a session: how much less than Longest it may still believe.
+func (r *Register) Spent(session lease.Session, attached bool) time.Duration {
+	if !attached {
+		return Longest - limits.MostHold
+	}
+	ends, _ := r.update(session).beliefEnds()
+	return min(max(r.now+Longest-ends, 0), Longest)
+}
+
+// beliefEnds also reports whether the newest permit has lost its supports.
+func (e *entry) beliefEnds() (ends time.Duration, withdrawn bool) {
+	assert(len(e.permits) > 0, "a session has a permit, if only one that has run out")
+	ends = e.assumedUntil
+	for _, b := range e.brought {
+		ends = max(ends, b.ends)
+	}
+	for _, permit := range e.permits {
+		lostAt := e.lostAt(permit)
+		ends = max(ends, min(permit.ends, lostAt))
+		withdrawn = lostAt != Never
+	}
+	return ends, withdrawn
+}
+
+func (e *entry) expect(dueAt time.Duration) {
+	e.dueAt = dueAt
+	e.servedWhenDue = Never
+}
+
+// Touch takes a touch as it is applied.
+func (r *Register) Touch(session lease.Session, touch *wire.Touch_Session) {
+	e := r.update(session)
+	lasts := milliseconds(touch.LastsMs)
+	permit := saved{ends: r.now + withDrift(lasts)}
+	if len(touch.Supports) == sponsorCount {
+		permit.names = slices.Clone(touch.Supports)
+	}
+	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
+	e.add(permit)
+	// One with little left is from a node that hears no answer, or for a controller whose writes fail. It buys no more waiting.
+	if lasts >= trialTime {
+		e.notices = slices.DeleteFunc(e.notices, func(n notice) bool { return !n.withdrawn && !n.blocked || r.now-n.until > 2*Longest })
+		e.expect(min(r.now+intervalFor(e.ttl), permit.ends-settleTime))
+		e.provenUntil = r.now + lasts - trialTime
+	}
+}
+
+// add keeps a permit, in place of any that ends whenever this one does.
+func (e *entry) add(permit saved) {
+	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool {
+		merges := permit.covers(old)
+		if merges {
+			permit.ends = max(permit.ends, old.ends)
+		}
+		return merges
+	})
+	if len(e.permits) == mostPermits {
+		e.permits[1] = saved{ends: max(e.permits[0].ends, e.permits[1].ends)}
+		e.permits = e.permits[1:]
+	}
+	e.permits = append(e.permits, permit)
+}
+
+// covers reports whether nobody believes on an older permit once this one has lost two supports. The permit
+// (a, b, c) covers (a, b, 0), which needed both a and b.
+func (p saved) covers(old saved) bool {
+	return slices.EqualFunc(p.names, old.names, func(name, oldName uint64) bool { return name == oldName || oldName == 0 })
+}
+
+// Hear takes a sponsor's notice.
+func (r *Register) Hear(withdrawal *wire.Withdrawal) {
+	count := len(withdrawal.Sessions)
+	if len(withdrawal.Supports) != count || len(withdrawal.LeftUs) != count {
+		return
+	}
+	for i, session := range withdrawal.Sessions {
+		e := r.entries[lease.SessionID(session)]
+		// If the backbone was down, everyone was silent, and an heir would have done no better.
+		if e == nil || withdrawal.Supports[i] == 0 || r.now-r.outOfTouchAt < min(e.ttl, limits.DefaultTTL) {
+			continue
+		}
+		until := r.now + time.Duration(withdrawal.LeftUs[i])*time.Microsecond
+		e.note(notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until})
+	}
+}
+
+func (e *entry) note(news notice) {
+	i := slices.IndexFunc(e.notices, func(n notice) bool { return n.support == news.support })
+	switch {
+	case i < 0 && len(e.notices) == mostNotices:
+		e.notices = append(e.notices[1:], news)
+	case i < 0:
+		e.notices = append(e.notices, news)
+	case !e.notices[i].withdrawn:
+		e.notices[i] = news
+	}
+}
+
+// second returns the second earliest time that the notices give for the permit's supports.
+func (e *entry) second(permit saved, timeOf func(notice) time.Duration) time.Duration {
+	first, second := Never, Never
+	for _, name := range permit.names {
+		for _, n := range e.notices {
+			if n.support == name {
+				at := timeOf(n)
+				first, second = min(first, at), min(second, max(first, at))
+			}
+		}
+	}
+	return second
+}
+
+// lostAt is when belief on a permit ends for want of supports, or Never.
+func (e *entry) lostAt(permit saved) time.Duration {
+	return e.second(permit, func(n notice) time.Duration {
+		if n.withdrawn {
+			return n.until
+		}
+		return Never
+	})
+}
+
+// missedSince is when two sponsors of the newest permit had said that the session is silent, or Never.
+func (e *entry) missedSince(now time.Duration) time.Duration {
+	return e.second(e.permits[len(e.permits)-1], func(n notice) time.Duration {
+		if n.withdrawn || now < n.until {
+			return n.at
+		}
+		return Never
+	})
+}
+
+// Judge returns the sessions that may be ended, and when there may next be more.
+// It must be called about once a period, and after each withdrawal.
+func (r *Register) Judge() (verdicts []Verdict, next time.Duration) {
+	next = Never
+	for _, e := range r.order {
+		if r.now >= e.dueAt {
+			e.servedWhenDue = min(e.servedWhenDue, r.served)
+		}
+		verdict := Verdict{Session: e.id}
+		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds()
+		if at := verdict.BeliefEnds - limits.MostHold; r.now < at {
+			next = min(next, at)
+		} else if verdict.Withdrawn || r.served-e.servedWhenDue >= settleTime {
+			verdicts = append(verdicts, verdict)
+		}
+	}
+	return verdicts, next
+}
+
+// Standing is Missing for a session that is not attached.
+func (r *Register) Standing(session lease.SessionID) Standing {
+	e := r.entries[session]
+	switch {
+	case e == nil || e.missedSince(r.now) != Never:
+		return Missing
+	case r.now >= e.provenUntil:
+		return Present
+	case r.now-e.attachedAt < 2*touchGap:
+		return Fit
+	}
+	return Steady
+}
+
+// Blocked reports whether two sponsors hear the session say that its writes are blocked.
+func (r *Register) Blocked(session lease.SessionID) bool {
+	e := r.entries[session]
+	return e != nil && Never != e.second(e.permits[len(e.permits)-1], func(n notice) time.Duration {
+		if n.blocked && r.now < n.until {
+			return n.at
+		}
+		return Never
+	})
+}
+
+// Unheard is about how long a session has been silent, or its touch overdue. It is zero for a healthy one.
+func (r *Register) Unheard(session lease.SessionID) time.Duration {
+	e := r.entries[session]
+	if e == nil {
+		return 0
+	}
+	unheard := max(r.now-e.dueAt, 0)
+	if lostAt := e.lostAt(e.permits[len(e.permits)-1]); lostAt != Never {
+		return max(unheard, r.now-lostAt+e.ttl)
+	}
+	if since := e.missedSince(r.now); since != Never {
+		return max(unheard, r.now-since+min(e.ttl, limits.DefaultTTL)-holdFor(e.ttl)-warnAhead)
+	}
+	return unheard
+}

@@ -1,0 +1,130 @@
+package permit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/limits"
+)
+
+// rememberedRenewals covers the longest TTL. To confirm an older one would extend no belief.
+const rememberedRenewals = int(limits.MaximumTTL/period) + 1
+
+// session is what a node knows of one of its sessions.
+type session struct {
+	id     uint64
+	ttl    time.Duration
+	origin string
+	// renewals has the recent ones, oldest first. due says that the newest has yet to be sent.
+	renewals []renewal
+	due      bool
+	// blocked is what the newest says of its writes to all cells, and provenAt the time of the last that did not.
+	blocked  bool
+	provenAt time.Duration
+	// patience is the silence that its sponsors are asked to allow, until patientUntil.
+	patience, patientUntil time.Duration
+	// links is in the order of the cells' IDs.
+	links    []*link
+	panels   []*panel
+	backings []*backing
+}
+
+// renewal came to the node at a time, and so was sent no later.
+type renewal struct {
+	sequence uint64
+	at       time.Duration
+}
+
+// backing is what the sponsor at one post has said to one session.
+type backing struct {
+	lane *lane
+	// It has answered sequence under the support number, and echoed in any way.
+	number, sequence, echoed uint64
+	used                     bool
+}
+
+// panel is the three sponsors of some of a session's permits.
+type panel struct {
+	backings [sponsorCount]*backing
+	// Two of them had echoed a sequence at echoedAt, and have left a later one unanswered since askedAt, or Never.
+	echoed                    uint64
+	madeAt, echoedAt, askedAt time.Duration
+	used                      bool
+}
+
+func (s *session) find(id group.ID) (int, bool) {
+	return slices.BinarySearchFunc(s.links, id, func(l *link, id group.ID) int { return cmp.Compare(l.cell.id, id) })
+}
+
+func (s *session) newest() renewal {
+	if len(s.renewals) == 0 {
+		return renewal{at: longAgo}
+	}
+	return s.renewals[len(s.renewals)-1]
+}
+
+func (s *session) remember(next renewal) {
+	if len(s.renewals) == rememberedRenewals {
+		s.renewals = slices.Delete(s.renewals, 0, 1)
+	}
+	s.renewals = append(s.renewals, next)
+}
+
+// take notes an answer, and reports whether its support is new.
+func (b *backing) take(sequence, number uint64) bool {
+	if sequence < b.echoed {
+		return false
+	}
+	b.echoed = sequence
+	if number == 0 {
+		return false
+	}
+	isNew := number != b.number
+	b.number = number
+	b.sequence = sequence
+	return isNew
+}
+
+// middle is the highest number that two of three have reached.
+func middle(a, b, c uint64) uint64 { return max(min(a, b), min(max(a, b), c)) }
+
+// waited is the age of the oldest renewal that two of the panel have not answered.
+func (p *panel) waited(now time.Duration) time.Duration { return now - min(p.askedAt, now) }
+
+// noteAnswers follows the panels' answers. A gap of 1.2 s between two asks for 3.2 s of patience.
+func (s *session) noteAnswers(now time.Duration) {
+	for _, p := range s.panels {
+		echoed := middle(p.backings[0].echoed, p.backings[1].echoed, p.backings[2].echoed)
+		if echoed <= p.echoed {
+			continue
+		}
+		patience := min(period+patienceFactor*(now-p.echoedAt-period), mostPatience)
+		if p.echoed > 0 && patience >= s.patienceAt(now) && patience > s.ttl {
+			s.patience = patience
+			s.patientUntil = now + permitTime
+		}
+		p.echoed = echoed
+		p.echoedAt = now
+		p.askedAt = Never
+		for _, r := range slices.Backward(s.renewals) {
+			if r.sequence <= echoed {
+				break
+			}
+			p.askedAt = r.at
+		}
+	}
+}
+
+func (s *session) patienceAt(now time.Duration) time.Duration {
+	if now >= s.patientUntil {
+		return 0
+	}
+	return s.patience
+}
+
+// deaf reports whether the session's renewals should keep no support alive, since no answer comes in time to be of use.
+func (s *session) deaf(now time.Duration) bool {
+	return !slices.ContainsFunc(s.panels, func(p *panel) bool { return p.waited(now) < deafAfter })
+}

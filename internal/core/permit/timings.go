@@ -1,0 +1,80 @@
+package permit
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+)
+
+// Never is later than any time.
+const Never = time.Duration(1<<63 - 1)
+
+// longAgo is before any time, and differences with it cannot overflow.
+const longAgo = -Never / 2
+
+// The protocol's durations. TestTimings holds the inequalities between them.
+const (
+	// Controllers renew once a period, at their node's beat. A node waits gather for the last of them.
+	period = limits.RenewalPeriod
+	gather = 15 * time.Millisecond
+
+	// A permit lasts permitTime, and is renewed every touchEvery. A long TTL leaves less of it, but at least touchGap.
+	// A change of supports is not touched for sooner than that either.
+	permitTime = 10 * time.Second
+	touchEvery = 3 * time.Second
+	touchGap   = time.Second
+	// A node that has lost its sponsors may be deaf. Until a cell's answer shows otherwise, it asks for only trialTime.
+	// A session with less than that left inherits nothing.
+	trialTime = 4500 * time.Millisecond
+	// A permit runs out only after its cell has served for settleTime while the next touch was due.
+	settleTime = 4 * time.Second
+
+	// A node whose renewal two sponsors have not answered for unsupportedAfter asks for a permit that names none.
+	// From deafAfter on it lets its supports lapse.
+	unsupportedAfter = limits.DefaultTTL
+	deafAfter        = 4 * time.Second
+	// A sponsor that is silent for replaceAfter, while two others answer, is replaced. It is then probed as often.
+	replaceAfter = 2 * time.Second
+	// A sponsor takes renewals which say that their writes are blocked for blockedFor. That is enough to move to another node.
+	blockedFor = 2 * time.Second
+	// After a gap between confirmations, a node asks for patienceFactor times its excess, up to mostPatience. It does so for permitTime.
+	mostPatience = 6 * time.Second
+
+	// A support is withdrawn up to mostHold early, so that the heirs' values can travel while the last belief ends.
+	// The cells are warned warnAhead before that. A sponsor leaves noticeGap between its messages to a cell.
+	mostHold  = 250 * time.Millisecond
+	warnAhead = 400 * time.Millisecond
+	noticeGap = 50 * time.Millisecond
+)
+
+const (
+	patienceFactor = 3
+	// The hold is at most one part in holdShare of the TTL.
+	holdShare = 5
+	// A withdrawal is sent so many times.
+	repeats = 3
+	// A replica adds one part in driftShare to a permit, for clocks whose rates differ.
+	driftShare = 32
+)
+
+// Longest is how long any permit may be believed, by any clock.
+const Longest = (limits.MaximumTTL + touchGap) * (driftShare + 1) / driftShare
+
+// lengthFor is how long a permit lasts. With a TTL of 10 s it is 11 s, and is renewed each second.
+func lengthFor(ttl time.Duration) time.Duration { return max(permitTime, ttl+touchGap) }
+
+// intervalFor is how often a permit is renewed, so that it always has a whole TTL left.
+func intervalFor(ttl time.Duration) time.Duration { return min(touchEvery, lengthFor(ttl)-ttl) }
+
+func holdFor(ttl time.Duration) time.Duration { return min(mostHold, ttl/holdShare) }
+
+func withDrift(length time.Duration) time.Duration { return length + length/driftShare }
+
+func milliseconds(count uint32) time.Duration { return time.Duration(count) * time.Millisecond }
+
+// assert stops the process if an invariant is broken.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("permit: broken invariant: " + invariant)
+	}
+}

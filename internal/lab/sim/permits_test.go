@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/shared/limits"
+)
+
+func TestSeedsWithPermits(t *testing.T) {
+	eachSeed(*firstSeed, *seedCount/2, func(seed uint64) bool {
+		if err := runIn(seed, nil, "", true).Err; err != nil {
+			t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run 'TestSeeds$' -permits -seeds 1 -seed %d -story", seed, err, seed)
+		}
+		return true
+	})
+	require.Equal(t, runIn(1, nil, "", true), runIn(1, nil, "", true))
+}
+
+func TestAPermitThatTheCellCutsShortIsCaught(t *testing.T) {
+	var caught atomic.Bool
+	eachSeed(1, 1000, func(seed uint64) bool {
+		var broken violation
+		if errors.As(runIn(seed, nil, shortensPermits, true).Err, &broken) && broken.rule == oneBeliever {
+			caught.Store(true)
+		}
+		return !caught.Load()
+	})
+	require.True(t, caught.Load())
+}
+
+// The owner is in region B. The cell has a voter in each of A, B and C, and two more in A and B.
+func TestFailoversWithPermits(t *testing.T) {
+	const quick, ttl = 2100 * time.Millisecond, limits.DefaultTTL
+	for name, test := range map[string]struct {
+		ttl, within time.Duration
+		fault       func(s scene, owner *controller)
+	}{
+		"the controller dies": {ttl, quick, func(_ scene, owner *controller) { owner.die() }},
+		"with a short TTL":    {800 * time.Millisecond, 1200 * time.Millisecond, func(_ scene, owner *controller) { owner.die() }},
+		"its region is dark":  {ttl, quick, func(s scene, _ *controller) { s.network.split(s.region(1), s.except(s.region(1)...)) }},
+		"its region is deaf":  {ttl, 7 * time.Second, func(s scene, _ *controller) { s.network.cut(s.except(s.region(1)...), s.region(1)) }},
+		"its home moves as it dies": {limits.MaximumTTL, 13500 * time.Millisecond, func(s scene, owner *controller) {
+			owner.die()
+			s.after(5*time.Second, func() { s.operator.freeze(homeOf(key)) })
+		}},
+		"the leader restarts meanwhile": {limits.MaximumTTL, 13 * time.Second, func(s scene, owner *controller) {
+			owner.die()
+			s.after(5*time.Second, s.byName["A1"].crash)
+			s.after(5100*time.Millisecond, s.byName["A1"].start)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := plainShape()
+			fleet.regions, fleet.sitesPerRegion, fleet.obeysPermits = 3, 2, true
+			scriptIn(t, fleet, 1, func(s scene) {
+				owner, _ := s.owner("B2", test.ttl)
+				waiter := s.waiter("C2")
+				s.runFor(12 * time.Second)
+				test.fault(s, owner)
+				t.Log(s.await(test.within, "the waiter's turn", func() bool { return waiter.holds(key) }))
+			})
+		})
+	}
+}
