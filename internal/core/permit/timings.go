@@ -25,13 +25,13 @@ const (
 	touchGap   = time.Second
 	// A node that has lost its sponsors may be deaf. Until a cell's answer shows otherwise, it asks for only trialTime.
 	// A session with less than that left inherits nothing.
-	trialTime = 4500 * time.Millisecond
+	trialTime = 4 * time.Second
 	// A permit runs out only after its cell has served for settleTime while the next touch was due.
 	settleTime = 4 * time.Second
 
 	// A node whose renewal two sponsors have not answered for unsupportedAfter asks for a permit that names none.
 	// From deafAfter on it lets its supports lapse.
-	unsupportedAfter = limits.DefaultTTL
+	unsupportedAfter = 1500 * time.Millisecond
 	deafAfter        = 4 * time.Second
 	// A sponsor that is silent for replaceAfter, while two others answer, is replaced. It is then probed as often.
 	replaceAfter = 2 * time.Second

@@ -1,34 +1,40 @@
-// Package renewalsim runs the renewers, relays and voters of a whole fleet on one thread and a
+// Package renewalsim runs the renewers, relays and voters, or the holders and sponsors, of a whole fleet on one thread and a
 // virtual clock, and counts what they send.
 package renewalsim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/lab/agenda"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	regions = 3
-	quorum  = 3
-	// A tidy controller holds records in one cell, and stands by with so many of another region.
-	standbyCells = 5
+	quorum = 3
 )
 
-// Shape describes a fleet of three regions, with one controller at each site.
+// Shape describes a fleet.
 type Shape struct {
 	Seed uint64
 	// Sites and Cells count those of one region.
 	Sites, Cells int
+	// If they are zero, there are three regions, one controller at each site, and five cells that a tidy one stands by with.
+	Regions, Controllers, Standbys int
+	// Permits runs package permit in place of the relays.
+	Permits bool
+	// Near attaches every controller to every cell of its own region and the next two.
+	Near bool
 	// Scattered attaches every controller to every cell.
 	Scattered bool
 	// Direct has each site send to the voters itself.
@@ -70,10 +76,11 @@ type Fleet struct {
 	sites   []*Site
 	layouts []*relays.Layout
 	// seats has each region's sites that carry no renewals.
-	seats  [regions][]*Site
-	byName map[string]*Site
-	cells  map[group.ID]*Cell
-	order  []*Cell
+	seats     [][]*Site
+	geography *permit.Layout
+	byName    map[string]*Site
+	cells     map[group.ID]*Cell
+	order     []*Cell
 }
 
 // Cell is the applied state that a cell's voters share.
@@ -81,7 +88,9 @@ type Cell struct {
 	id       group.ID
 	voters   []string
 	order    []*lease.Session
+	byID     map[lease.SessionID]*lease.Session
 	position uint64
+	register *permit.Register
 }
 
 // Sessions visits the cell's sessions.
@@ -96,13 +105,23 @@ func (c *Cell) Sessions(visit func(lease.Session) bool) {
 // New starts a fleet.
 func New(shape Shape) *Fleet {
 	f := &Fleet{Shape: shape, random: rand.New(rand.NewPCG(shape.Seed, 0)), byName: map[string]*Site{}, cells: map[group.ID]*Cell{}}
+	f.Regions = cmp.Or(f.Regions, 3)
+	f.Controllers = cmp.Or(f.Controllers, 1)
+	f.Standbys = cmp.Or(f.Standbys, 5)
+	regions := f.Regions
+	f.seats = make([][]*Site, regions)
 	layout := topologytest.Reference(regions, shape.Sites)
+	f.geography = &permit.Layout{Roster: f, Topology: func() *topology.Topology { return layout }}
 	layout.Settings.SitesPerCell = max(1, shape.Sites/shape.Cells)
 	for i, region := range layout.Regions {
 		f.layouts = append(f.layouts, relays.Of(layout, region.Name))
 		busy := f.layouts[i].Busy()
 		for _, name := range region.SiteNames() {
-			s := &Site{Name: name, fleet: f, region: i, Session: f.random.Uint64(), sequence: f.Age + f.random.Uint64N(1000)}
+			s := &Site{Name: name, fleet: f, region: i}
+			for range f.Controllers {
+				s.controllers = append(s.controllers, &controller{session: f.random.Uint64(), sequence: f.Age + f.random.Uint64N(1000)})
+			}
+			s.Session = s.controllers[0].session
 			if f.sites, f.byName[name] = append(f.sites, s), s; !slices.Contains(busy, name) {
 				f.seats[i] = append(f.seats[i], s)
 			}
@@ -114,21 +133,33 @@ func New(shape Shape) *Fleet {
 	for i, s := range f.sites {
 		for j, cell := range f.order {
 			region, distance := j/shape.Cells, (j+shape.Cells-i%shape.Cells)%shape.Cells
-			if shape.Scattered || region == s.region && distance == 0 || region == (s.region+1)%regions && distance < standbyCells {
+			away := (region + regions - s.region) % regions
+			if away == 0 && distance == 0 {
+				s.home = cell.id
+			}
+			if shape.Scattered || shape.Near && away < 3 || s.home == cell.id || away == 1 && distance < f.Standbys {
 				f.attach(s, cell)
 			}
 		}
 		s.Restart()
-		f.after(f.upTo(limits.RenewalPeriod), s.renew)
+		for _, c := range s.controllers {
+			f.after(f.upTo(limits.RenewalPeriod), func() { s.renew(c) })
+		}
+	}
+	if f.Permits {
+		for _, cell := range f.order {
+			cell.register = permit.NewRegister(0)
+			cell.register.Copy(cell.Sessions)
+		}
 	}
 	return f
 }
 
 // addCell spreads a cell's voters 2-2-1, each on a site of its own while there are enough.
 func (f *Fleet) addCell(region, serial int) {
-	cell := &Cell{id: group.Cell(region+1, serial+1), position: f.Age}
+	cell := &Cell{id: group.Cell(region+1, serial+1), position: f.Age, byID: map[lease.SessionID]*lease.Session{}}
 	for seat := range 5 {
-		seats := f.seats[(region+seat/2)%regions]
+		seats := f.seats[(region+seat/2)%f.Regions]
 		cell.voters = append(cell.voters, seats[(5*serial+seat)%len(seats)].Name)
 	}
 	f.cells[cell.id], f.order = cell, append(f.order, cell)
@@ -144,11 +175,16 @@ func (f *Fleet) addCell(region, serial int) {
 }
 
 func (f *Fleet) attach(s *Site, cell *Cell) {
-	cell.position++
-	session := &lease.Session{
-		ID: lease.SessionID(s.Session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
+	for _, c := range s.controllers {
+		cell.position++
+		session := &lease.Session{
+			ID: lease.SessionID(c.session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
+			ListedSince: cell.position,
+		}
+		cell.order = append(cell.order, session)
+		cell.byID[session.ID] = session
 	}
-	cell.order, s.follows = append(cell.order, session), append(s.follows, cell.id)
+	s.follows = append(s.follows, cell.id)
 }
 
 // Layout returns a region's roles.
@@ -169,7 +205,7 @@ func (f *Fleet) Cell(id group.ID) *Cell { return f.cells[id] }
 // Attachments counts the pairs of a session and a cell.
 func (f *Fleet) Attachments() (count int) {
 	for _, s := range f.sites {
-		count += len(s.follows)
+		count += len(s.follows) * len(s.controllers)
 	}
 	return count
 }

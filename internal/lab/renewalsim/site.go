@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -16,7 +17,7 @@ import (
 // headerBytes is what IPv4, UDP and the transport add to a datagram, beside the sender's name.
 const headerBytes = 20 + 8 + 19 + 16
 
-// Counts is what a fleet has sent. Bytes include all headers.
+// Counts is what a fleet has sent. Bytes include all headers. Touches and their answers count as datagrams.
 type Counts struct {
 	Datagrams, Bytes, WideAreaBytes int
 	// Largest is the largest payload.
@@ -31,9 +32,12 @@ type Load struct {
 	Busy           time.Duration
 }
 
-// Site is a node with one controller.
+type controller struct{ session, sequence uint64 }
+
+// Site is a node with its controllers.
 type Site struct {
-	Name    string
+	Name string
+	// Session is that of the first.
 	Session uint64
 	Load
 	// Cut drops all that the site sends and is sent, and Stranded all that is for or from another region.
@@ -41,12 +45,16 @@ type Site struct {
 	// Lag delays all that it is sent, as a want of processor time does.
 	Lag time.Duration
 
-	fleet    *Fleet
-	region   int
-	sequence uint64
-	follows  []group.ID
-	node     *liveness.Node
-	voters   map[group.ID]*liveness.Voter
+	fleet       *Fleet
+	region      int
+	controllers []*controller
+	// They hold leases in home, if in no other.
+	home    group.ID
+	holder  *permit.Holder
+	sponsor *permit.Sponsor
+	follows []group.ID
+	node    *liveness.Node
+	voters  map[group.ID]*liveness.Voter
 	// copied is the position of each cell as its voter here knows it.
 	copied map[group.ID]uint64
 	armed  time.Duration
@@ -61,11 +69,19 @@ func (s *Site) Restart() {
 	}
 	s.node = liveness.NewNode(s, f, s.Name, func() *relays.Layout { return layout })
 	s.voters, s.copied, s.armed = map[group.ID]*liveness.Voter{}, map[group.ID]uint64{}, liveness.Never
-	s.node.Open(s.Session, limits.DefaultTTL)
-	for _, cell := range s.follows {
-		s.node.Follow(s.Session, cell, f.Holds)
+	if f.Permits {
+		s.startPermits()
+		return
+	}
+	for _, c := range s.controllers {
+		s.node.Open(c.session, limits.DefaultTTL)
+		for _, cell := range s.follows {
+			s.node.Follow(c.session, cell, f.Holds)
+		}
 	}
 }
+
+func (s *Site) holdsIn(cell group.ID) bool { return s.fleet.Holds || cell == s.home }
 
 // Votes reports whether the site has heard a digest as a voter.
 func (s *Site) Votes() bool { return len(s.voters) > 0 }
@@ -81,24 +97,41 @@ func (s *Site) Reported() (sessions int) {
 }
 
 // renew is a controller on a busy machine, whose renewals reach its node up to 10 ms late.
-func (s *Site) renew() {
+func (s *Site) renew(c *controller) {
 	f, wait := s.fleet, limits.RenewalPeriod
-	if !f.OffBeat {
+	switch {
+	case f.OffBeat:
+	case f.Permits:
+		wait = beat.Wait(0, s.holder.UntilBeat(f.Now))
+	default:
 		wait = beat.Wait(0, s.node.UntilBeat(f.Now))
 	}
-	f.after(wait, s.renew)
+	f.after(wait, func() { s.renew(c) })
 	f.after(f.upTo(10*time.Millisecond), func() {
-		if s.sequence++; f.Renewed != nil {
-			f.Renewed(s.Session, s.sequence)
+		if c.sequence++; f.Renewed != nil {
+			f.Renewed(c.session, c.sequence)
 		}
-		s.step(func() { s.node.Renew(f.Now, s.Session, s.sequence, liveness.WayWell) })
+		s.step(func() {
+			if f.Permits {
+				s.holder.Renew(f.Now, c.session, c.sequence, permit.Blockage{})
+			} else {
+				s.node.Renew(f.Now, c.session, c.sequence, liveness.WayWell)
+			}
+		})
 	})
+}
+
+func (s *Site) advance() time.Duration {
+	if now := s.fleet.Now; s.fleet.Permits {
+		return min(s.holder.Advance(now), s.sponsor.Advance(now, permit.Input{}))
+	}
+	return s.node.Advance(s.fleet.Now)
 }
 
 func (s *Site) step(do func()) {
 	f, began := s.fleet, time.Now()
 	do()
-	if next := s.node.Advance(f.Now); next < s.armed {
+	if next := s.advance(); next < s.armed {
 		s.armed = next
 		f.after(next-f.Now+f.upTo(time.Millisecond), func() {
 			if s.armed == next {
@@ -115,6 +148,10 @@ func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
 	s.send(site, envelope, func(to *Site, payload []byte) {
 		envelope := &wire.Envelope{}
 		must(envelope.UnmarshalVTUnsafe(payload))
+		if envelope.Withdrawal != nil {
+			s.fleet.hearWithdrawal(envelope)
+			return
+		}
 		id := group.ID(envelope.Group)
 		if to.voters[id] == nil {
 			to.voters[id] = liveness.NewVoter(0, 0, s.fleet.Now)
@@ -137,6 +174,10 @@ func (s *Site) ToNode(site string, message *wire.RenewalMessage) {
 	s.send(site, message, func(to *Site, payload []byte) {
 		message := &wire.RenewalMessage{}
 		must(message.UnmarshalVT(payload))
+		if message.Sponsor != nil {
+			to.receiveSponsored(s.Name, message.Sponsor)
+			return
+		}
 		if s.fleet.Sharded {
 			message.Collect, message.Collected = false, message.FromRelay
 		}
