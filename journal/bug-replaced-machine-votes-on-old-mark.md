@@ -22,7 +22,7 @@ Two wrong guesses on the way. Letting a run that has no vote raise its number an
 And every heartbeat first carried the whole list, about 130 bytes. Only the messages that decide need it, so the others carry 19.
 
 A run is numbered by the date, or by one more than the latest that it knows if that is greater. The date decides nothing. It spares an empty disk a second start,
-and makes it unlikely that a run which died unheard by most outranks the one that came after it. The simulator gives replicas no date, so it tests the harder way.
+and makes it unlikely that a run which died unheard by most outranks the one that came after it. The simulator gives replicas no date, or a wrong one.
 
 Raft cannot take a vote back. A candidate that holds one from a superseded run takes no more in that term, which is as if their messages were lost.
 
@@ -41,6 +41,6 @@ The model has the later run outrank the earlier; only the simulator has it the o
 
 ## Costs and limits
 
-- A replaced machine that boots again, and reaches a peer, is a later run. The true one then catches up under a new identity, once for each such boot.
+- At first a run voided the earlier ones as soon as it was heard. That [stopped groups](bug-old-machine-stops-group.md), and now it must have been offered a vote.
 - An operator's `vouch` lets a run be seated with too few others knowing. So it also says that no other machine will run that site on an earlier disk.
 - Machines that were left before 0.6.0 have runs of number zero, as do those that have kept their marks since. Two such are ordered by chance, so wipe the former.

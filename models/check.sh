@@ -58,6 +58,9 @@ for broken in 0 11 12; do check recovery $broken N=3 TERMS=3 STANDS=7 ROLLED=0 W
 check recovery 13 N=3 TERMS=3 STANDS=6 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1 RESEATED=1
 for broken in 0 11; do check recovery $broken N=5 TERMS=3 STANDS=5 ROLLED=16 WIPED=0 REBOOTS=0 PARKED=1 APART=29; done
 check recovery 15 N=5 TERMS=3 STANDS=12 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1
+for broken in 0 16 17 18; do check recovery $broken N=3 TERMS=3 STANDS=3 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEATED=1 ABSENT=4; done
+check recovery 0 N=4 TERMS=3 STANDS=3 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEATED=1 ABSENT=8
+for broken in 0 16; do check recovery $broken N=5 TERMS=3 STANDS=7 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEATED=1 ABSENT=24; done
 check voters 0 N=5 FIRST=7 SECOND=13 THIRD=25
 check voters 0 N=5 FIRST=7 SECOND=31 THIRD=28
 for broken in 1 3; do check voters $broken N=5 FIRST=7 SECOND=13 THIRD=25; done

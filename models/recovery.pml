@@ -23,6 +23,9 @@
  * A recovery election names the run of each site that it asks, and so does the entry that swaps it in. Whoever pledges
  * to it, has that entry, or learns of the later run from a vote or a pledge, exchanges nothing with the earlier one.
  *
+ * ABSENT sites are down throughout. A later run is then named only if the others could do without the earlier one's proof.
+ * Whatever the later run has done before it is switched off, the sites that are left must be able to elect a leader.
+ *
  * With MAPS, one disk is faulty at a time. A wiped site is whole again once it has the maps, which
  * name the end of the change. It then pledges to no log that is behind that.
  *
@@ -43,6 +46,9 @@
  * BROKEN 13: only a pledge does, and the entry that swaps a site in does not.
  * BROKEN 14: a pledge ignores the maps.
  * BROKEN 15: a vote does not tell its candidate of the later run.
+ * BROKEN 16: a run voids the earlier one as soon as it is heard.
+ * BROKEN 17: a leader swaps a run in although its majority needs the earlier one.
+ * BROKEN 18: a recovery election names a run although too few sites answer.
  */
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1) + ((set) >> 6 & 1))
 #ifndef RESEATED
@@ -68,6 +74,9 @@
 #endif
 #ifndef PARKED
 #define PARKED 0
+#endif
+#ifndef ABSENT
+#define ABSENT 0
 #endif
 #ifndef MAPS
 #define MAPS 0
@@ -241,6 +250,9 @@ inline hear(from) {
 #define ALL_BUT_ONE(voters) (BROKEN == 7 && COUNT(withState[self] & (voters)) >= COUNT(voters) - 1)
 #define ENOUGH_OF(voters) (ALL_ANSWER(voters) || PROOF_MEETS_EVERY_MAJORITY(voters) || ALL_BUT_ONE(voters))
 #define ENOUGH (ENOUGH_OF(OLD) && ENOUGH_OF(NEW))
+#define PRESENT (FIRST & ~ABSENT)
+#define RECOVERS(proven) (ABSENT == 0 || MOST(PRESENT, FIRST) && 2 * COUNT(proven) >= N)
+#define STILL_PROVEN (PRESENT & ~((voids | names) & PRESENT -> PARKED : 0))
 #define MAY_STAND (STANDS & ME && ((OLD | NEW) & ME) && term[self] < TERMS)
 
 proctype site(byte self) {
@@ -253,7 +265,7 @@ end:	do
 		committed = committed | log[self] >> ENTRY(term[self]) << ENTRY(term[self]);
 		changed = changed | log[self] & (CHANGES(1) | CHANGES(2)); swapped = swapped | log[self] & swaps; check() }
 #if RESEATED
-	:: d_step { role[self] == leader && !(RESEATED & ME) && !(log[self] & 2 << ENTRY(term[self])) ->
+	:: d_step { role[self] == leader && !(RESEATED & ME) && !(log[self] & 2 << ENTRY(term[self])) && (MOST(PRESENT & ~RESEATED, FIRST) || BROKEN == 17) ->
 		log[self] = log[self] | 2 << ENTRY(term[self]); swaps = swaps | 2 << ENTRY(term[self]); support[self] = ME;
 		voids = voids | (machine == moved -> ME : 0); naming = naming | (machine == moved && BROKEN != 13 -> 2 << ENTRY(term[self]) : 0) }
 	:: d_step { RESEATED & ME && log[self] & (BROKEN == 10 -> swaps : swapped) -> seated[self] = true }
@@ -267,11 +279,15 @@ end:	do
 	:: d_step { PARKED & ME && machine == unmoved && seated[self] ->
 		parkedTerm = term[self]; parkedFloor = floor[self]; parkedLog = log[self]; parkedVoted = voted[self]; parkedKept = kept[self];
 		reboot(); machine = moved }
-	:: d_step { MAY_STAND && log[self] > 0 && machine == moved -> stand(inRecoveryElection); names = names | ME; pledge(self) }
+	:: d_step { MAY_STAND && log[self] > 0 && machine == moved && (RECOVERS(PRESENT & ~PARKED) || BROKEN == 18) -> stand(inRecoveryElection); names = names | ME; pledge(self) }
 	:: d_step { PARKED & ME && machine == moved ->
 		reboot(); machine = returned; seated[self] = true; voids = voids & ~ME;
 		term[self] = parkedTerm; floor[self] = parkedFloor; log[self] = parkedLog; voted[self] = parkedVoted; kept[self] = parkedKept;
 		parkedTerm = 0; parkedFloor = 0; parkedLog = 0; parkedVoted = false; parkedKept = false }
+#endif
+#if ABSENT
+	:: d_step { BROKEN == 16 && machine == moved && !(PARKED & ME) -> voids = voids | ME }
+	:: d_step { machine == returned -> assert(MOST(STILL_PROVEN, FIRST) || RECOVERS(STILL_PROVEN)) }
 #endif
 #if MAPS
 	:: d_step { mapless & WIPED & ME -> mapless = mapless & ~ME; maps[self] = changed }
@@ -297,6 +313,11 @@ init {
 	atomic {
 		role[1] = leader; support[1] = 2; log[1] = 3; leaderLog[1] = 3;
 		byte next;
-		for (next : 0 .. N - 1) { run site(next) }
+		for (next : 0 .. N - 1) {
+			if
+			:: ABSENT >> next & 1
+			:: else -> run site(next)
+			fi
+		}
 	}
 }

@@ -2573,7 +2573,7 @@ type Identity struct {
 	Hollow bool `protobuf:"varint,10,opt,name=hollow,proto3" json:"hollow,omitempty"`
 	// With the lineage, it names the run. It is greater than that of every run of the site that was known at the start.
 	Born uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
-	// The latest run of each site that the replica has heard of.
+	// The latest run of each site that the replica knows to have been offered a vote.
 	Runs          []*Run       `protobuf:"bytes,91,rep,name=runs,proto3" json:"runs,omitempty"`
 	HighWaters    []*HighWater `protobuf:"bytes,92,rep,name=high_waters,json=highWaters,proto3" json:"high_waters,omitempty"`
 	unknownFields protoimpl.UnknownFields

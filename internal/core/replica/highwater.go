@@ -25,7 +25,7 @@ func (r *Replica) highWater(site uint64) *wire.HighWater {
 // raiseHighWater takes what a peer says of itself. A run that has a vote has caught up, so it starts afresh.
 func (r *Replica) raiseHighWater(p *peer) {
 	site := siteHash(p.site)
-	lineage, old := r.latestRun(site).GetLineage(), r.highWater(site)
+	lineage, old := p.run.GetLineage(), r.highWater(site)
 	afresh := p.heartbeat.Trust == wire.Trust_PROVEN && lineage != old.GetLineage()
 	// The indexes of a disk that is unconfirmed may be another cluster's.
 	if p.heartbeat.Unconfirmed || !afresh && p.heartbeat.Applied <= old.GetApplied() {

@@ -40,6 +40,11 @@ func (r *Replica) swapVoters(called uint64) {
 	case reseats && len(next.voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):
 	default:
 		r.steering.joinedAt = r.now
+		for _, voter := range next.voters {
+			if !r.membership.votes(voter) {
+				r.nameRun(r.peer(r.membership.site(voter)))
+			}
+		}
 		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, next.changes, nil)
 	}
 }
@@ -64,9 +69,13 @@ func (r *Replica) promotable(learner uint64) bool {
 
 // planReseat gives one site's seat to its new identity. A site fills only one of its two seats in
 // a joint membership, so two at once and an absent site would leave a recovery election's winner no majority.
+// The change silences the old identity, so the other voters must be a majority without it.
 func (r *Replica) planReseat() swap {
 	m := r.membership
 	next := swap{voters: slices.Clone(m.Voters)}
+	if !r.inTouch() {
+		return next
+	}
 	for _, learner := range m.Learners {
 		if seat := m.seat(m.site(learner)); seat != 0 && r.promotable(learner) {
 			next.remove(seat)

@@ -63,6 +63,8 @@ type disk struct {
 	member         *member
 	appends, saves diskQueue
 	views          int
+	// run is the identity that the replica started on with proof, or has last asked to save.
+	run *wire.Identity
 }
 
 type diskQueue struct {
@@ -95,6 +97,7 @@ func (d *disk) Open() replica.Saved {
 		w.fail(diskLoads, "the log of %v ends at %d, before its commit index %d", d.member, last, d.identity.Commit)
 	}
 	if saved.Proven {
+		d.run = d.identity
 		d.setMark()
 	}
 	return saved
@@ -106,6 +109,7 @@ func (d *disk) setMark() {
 
 // Append implements replica.Disk.
 func (d *disk) Append(write replica.LogWrite, done func()) {
+	d.watchRuns(write)
 	d.push(&d.appends, done, func() {
 		if write.Identity.Floor > d.identity.GetFloor() {
 			d.member.site.w.delicate()

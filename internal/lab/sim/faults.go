@@ -27,6 +27,8 @@ func (w *world) unleash() {
 		{some(2), w.ambush},
 		{some(1), func() { w.relocate(w.victim()) }},
 		{some(1), w.homecoming},
+		{some(1), func() { w.stray(w.victim()) }},
+		{some(1), func() { w.victim().misdate() }},
 		{some(2), w.flicker},
 		{some(3), func() { w.clog(w.victim(), w.spell()) }},
 	}

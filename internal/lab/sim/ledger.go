@@ -35,6 +35,8 @@ type ledger struct {
 	membership *wire.Membership
 	// everMembers is the set of sites that any membership has named.
 	everMembers uint64
+	// offered holds the latest run of each site that a recovery election or a change of voters has named.
+	offered map[uint64]*wire.Run
 	// sentAt holds when each empty entry and each change was first sent. A leader calls the new voters
 	// with an empty entry before it moves a vote, so that is when such a change begins.
 	sentAt                                map[position]time.Duration
@@ -106,6 +108,9 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 
 func (l *ledger) noteSent(envelope *wire.Envelope) {
 	l.w.counts.Consignments += len(envelope.Consignments)
+	if envelope.RecoveryElection != nil {
+		l.noteOffers(envelope.Runs)
+	}
 	for _, message := range envelope.Raft {
 		for _, entry := range message.Entries {
 			if at := (position{entry.Term, entry.Index}); (len(entry.Data) == 0 || entry.Type != int32(raftpb.EntryNormal)) && l.sentAt[at] == 0 {
@@ -154,6 +159,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 		if w.directories {
 			l.applyEdit(entry.GetIndex(), proposal.Command)
 		} else {
+			l.state.SetWallTime(proposal.AtMs)
 			w.model.apply(l, entry.GetIndex(), proposal.Command)
 		}
 	}

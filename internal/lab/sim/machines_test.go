@@ -122,6 +122,51 @@ func TestAMarkIsVoidOnceALaterRunHasBeenSwappedIn(t *testing.T) {
 	}, trustsEarlierRun)
 }
 
+// C1 has moved, and the cell has no voter to spare. Its old machine then boots, for a moment or for long enough to catch up.
+func TestAReplacedMachineThatBootsCostsItsSuccessorNoVote(t *testing.T) {
+	for _, date := range []int64{0, 1, today, lastDate} {
+		for _, stay := range []time.Duration{300 * time.Millisecond, 10 * time.Second} {
+			fleet := plainShape()
+			fleet.voters = 3
+			scriptIn(t, fleet, 1, func(s scene) {
+				mover := s.byName["C1"]
+				s.runFor(2 * time.Second)
+				mover.takeBackup()
+				mover.date = today
+				mover.leaveMachine(false)
+				mover.start()
+				s.runFor(time.Second)
+				s.settle()
+				owner, h := s.owner("A2", 0)
+				s.byName["B1"].crash()
+				s.write(owner, h)
+
+				mover.date = date
+				mover.bootStray()
+				s.runFor(stay)
+				mover.returnToMachine()
+				mover.start()
+				require.True(t, s.writesWithin(grantWithin, owner, h), "date %d, for %v", date, stay)
+				s.healAll()
+			})
+		}
+	}
+}
+
+// Each machine's clock is behind the one before, and none has the disk of the last.
+func TestASiteIsSeatedAgainWhateverItsDate(t *testing.T) {
+	script(t, func(s scene) {
+		mover := s.byName["C1"]
+		for _, date := range []int64{lastDate, today, 1, -day} {
+			mover.date = date
+			mover.leaveMachine(false)
+			mover.start()
+			s.runFor(time.Second)
+			s.settle()
+		}
+	})
+}
+
 // D1 and E1 have seen C1 apply a write since the image. Without that nothing could tell this from a pause.
 func TestAMachineRestoredWithItsMemoryIsExposedByPeersThatHaveSeenItGoOn(t *testing.T) {
 	script(t, func(s scene) {

@@ -36,6 +36,7 @@ const (
 	diskLoads       rule = "a crash leaves a disk that loads"
 	fitsDatagram    rule = "a datagram fits"
 	coreRests       rule = "a core neither spins nor leaks"
+	keepsVote       rule = "a voter with proof keeps its vote until another run is offered its seat"
 	majorityGrants  rule = "a majority grants within 15 s"
 	fleetSettles    rule = "a healed fleet settles"
 )

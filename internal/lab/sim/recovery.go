@@ -41,7 +41,7 @@ func (im *image) catchingUp() bool {
 // vote is the identity under which the site's disk would let it vote at once, or zero.
 func (s *site) vote(cell int) uint64 {
 	im := s.images[cell]
-	if im == nil || !im.provenBy(s.marks[cell]) || im.identity.Lineage == s.voided[cell] || im.checkpoint() == nil || im.catchingUp() {
+	if im == nil || !im.provenBy(s.marks[cell]) || s.superseded(cell) || im.checkpoint() == nil || im.catchingUp() {
 		return 0
 	}
 	if m := s.members[cell]; m != nil && len(m.disk.appends.syncing) > 0 && !m.core.Status().Standing {

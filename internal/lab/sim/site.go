@@ -39,8 +39,10 @@ type site struct {
 	widest int
 	backup siteDisk
 	left   *machine
-	// voided holds the lineages that the machine which the site went back to had proof of.
-	voided [cellCount]uint64
+	// resumed holds the lineages that the machine which the site went back to had proof of.
+	resumed [cellCount]uint64
+	// date, if set, is what the machine takes the Unix time in milliseconds to have been when the run of the simulator began.
+	date   int64
 	damage [cellCount]damage
 
 	members  [cellCount]*member
