@@ -61,7 +61,7 @@ The changes are model-made, and want a second reader. "Under 0.5.0" means that t
 | `fleet/old-disk-displaces-only-voter`, `fleet/only-voter-waits-out-dead-owner` | Two sites come from 0.5.0, as does the drain | The same |
 | `fleet/rebuilt-first-region-splits-cluster` | Waits for three voters with one in the first region, not five with two | The same |
 | `fleet/restart-before-apply-serves` | Begins with three sites, which all restart, and ends with the voters spread, not grown | The same waits and limits |
-| `failover/second-death-lets-new-voters-restart-ttl` | Swaps one of three voters while another is down, where it shrank five to three | A second death during a change of voters, and the 15 s |
+| `failover/second-death-lets-new-voters-restart-ttl` | Swaps one of three voters while another is down, where it shrank five to three | A second death during a change of voters, and the 15 s. With the fix taken out it fails in 19.2 and 19.8 s, as the old one did. Our first version retired the leader, and passed even then |
 | `fleet/three-voters-revive-after-growth`, `three-voters-revive-after-upgrade`, `restore/voters-change-by-restore` | New. The first is unchanged from its report, and the second is the same after growth under 0.5.0 | |
 
 | Go test | Change |
