@@ -66,7 +66,7 @@ The changes are model-made, and want a second reader.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
-| `history/absent-founder-counts-as-lost` | Moves the home as soon as the cluster lets it, and no longer needs the absent site to be a voter then | A cell that is used at once still has that voter |
+| `history/absent-founder-counts-as-lost` | Moves the home as soon as the cluster lets it, and no longer needs the absent site to be a voter then | A cell that is used at once still has that voter, and with the fix taken out the case fails |
 | `restore/reformat-skips-ledger-check` | Formats with `--new-cluster` | Otherwise nothing is founded. The verdict is the same |
 | The outside case `restore-repeats-fences` | **Cannot run:** it formats every site again, and waits for a healthy cluster | That cluster was the bug. `restore/refounded-cluster-repeats-generation` is the same scene with `--new-cluster` |
 | `TestAFounderOfAGrownFleetNeedsWitnessesOutsideItsRegion` | Deleted with the witnesses | `TestASiteFoundsOnceForEachCluster`, `fleet/formatted-founders-with-old-files-found-again` |
