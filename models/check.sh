@@ -71,7 +71,7 @@ for broken in 1 2 3 4 5 6; do check permit $broken; done
 
 check move 0 N=3 EPOCHS=4
 for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
-for broken in 0 1 2 3; do check retire $broken N=4 EPOCHS=4; done
+for broken in 0 1 2 3 4 5 6; do check retire $broken N=4 EPOCHS=4; done
 
 check founding 0 WIPES=3
 for broken in 1 2 3 4 5 6 7; do check founding $broken WIPES=3; done

@@ -210,6 +210,10 @@ type Map struct {
 	SpentGenerations uint32 `protobuf:"varint,33,opt,name=spent_generations,json=spentGenerations,proto3" json:"spent_generations,omitempty"`
 	// In the root's map: the commits that the last change of the fleet's sites may still make.
 	Turn []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	// In the root's map: the cells that may have homes. Each is listed before its first, and none is ever removed.
+	Cells []uint64 `protobuf:"varint,60,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// In the root's map: cells also has those that had homes before release 0.6.0.
+	ListsAllCells bool `protobuf:"varint,61,opt,name=lists_all_cells,json=listsAllCells,proto3" json:"lists_all_cells,omitempty"`
 	// In the root's map of a cluster that 0.6.0 or later has founded: one for each first group but the root.
 	Charters      []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -363,6 +367,20 @@ func (x *Map) GetTurn() []*MapVersion {
 		return x.Turn
 	}
 	return nil
+}
+
+func (x *Map) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Map) GetListsAllCells() bool {
+	if x != nil {
+		return x.ListsAllCells
+	}
+	return false
 }
 
 func (x *Map) GetCharters() []*Charter {
@@ -1040,6 +1058,8 @@ type Change struct {
 	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
 	// Replaces the map's, unless it is empty.
 	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	Cells         []uint64      `protobuf:"varint,60,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	ListsAllCells bool          `protobuf:"varint,61,opt,name=lists_all_cells,json=listsAllCells,proto3" json:"lists_all_cells,omitempty"`
 	Charters      []*Charter    `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1199,6 +1219,20 @@ func (x *Change) GetTurn() []*MapVersion {
 		return x.Turn
 	}
 	return nil
+}
+
+func (x *Change) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Change) GetListsAllCells() bool {
+	if x != nil {
+		return x.ListsAllCells
+	}
+	return false
 }
 
 func (x *Change) GetCharters() []*Charter {
@@ -1826,7 +1860,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xe2\x05\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xa0\x06\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1846,7 +1880,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0eawaits_restore\x18\x1f \x01(\bR\rawaitsRestore\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12+\n" +
 	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\x12,\n" +
-	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x121\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x12\x14\n" +
+	"\x05cells\x18< \x03(\x04R\x05cells\x12&\n" +
+	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x121\n" +
 	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"5\n" +
 	"\aCharter\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1914,7 +1950,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\x8f\x06\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\xcd\x06\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1936,7 +1972,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12,\n" +
-	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x121\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x12\x14\n" +
+	"\x05cells\x18< \x03(\x04R\x05cells\x12&\n" +
+	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x121\n" +
 	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +

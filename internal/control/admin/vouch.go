@@ -58,7 +58,7 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 
 // groupsAt lists the groups that a site has replicas of. While no parent has a leader, this node's maps may not name them all.
 func (s *Server) groupsAt(ctx context.Context, site string) (groups []*wire.Quorum) {
-	unmapped := s.Steward.Prober.FindReplicas(ctx, []string{site})
+	unmapped, _ := s.Steward.Prober.FindReplicas(ctx, []string{site})
 	for _, placed := range s.atlas().GroupsAt(site) {
 		groups = append(groups, placed.Quorum)
 		delete(unmapped, placed.ID)

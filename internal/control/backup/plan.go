@@ -53,6 +53,11 @@ func (k *Keeper) readRoot(ctx context.Context) (*wire.Map, error) {
 }
 
 func namedCell(atlas directory.Atlas, name string) (directory.Placed, error) {
+	for _, id := range atlas.Unmapped() {
+		if id.String() == name {
+			return directory.Placed{ID: id, Parent: group.Region(id.RegionNumber())}, nil
+		}
+	}
 	for _, placed := range atlas.Groups() {
 		if placed.ID.IsCell() && placed.ID.String() == name {
 			if placed.Creating {

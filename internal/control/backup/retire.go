@@ -132,7 +132,7 @@ func (s *survey) forwards() (entries []*wire.HomeEntry) {
 	return entries
 }
 
-// attempt gives a recovery's entries a floor above a fence and all that the root knows.
+// attempt gives a recovery's entries a floor above a fence and all that the root knows, and lists its target among the cells.
 func attempt(root *wire.Map, fence uint64, entries ...*wire.RetiredCell) (*wire.Change, error) {
 	known := max(root.FenceFloor, fence)
 	if Generation(known+2*leap) != Generation(known) {
@@ -143,6 +143,9 @@ func attempt(root *wire.Map, fence uint64, entries ...*wire.RetiredCell) (*wire.
 		entry = proto.CloneOf(entry)
 		entry.Floor = change.FenceFloor
 		change.Retired = append(change.Retired, entry)
+		if entry.Target != 0 {
+			change.Cells = append(change.Cells, entry.Target)
+		}
 	}
 	return change, nil
 }

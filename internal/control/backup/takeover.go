@@ -11,8 +11,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A recovery serves a home only once every cell is retired, or has committed in its own log never to serve the home
-// below the recovery's floor. models/retire.pml checks that. Maps and survivors only say which homes to ask about.
+// A recovery serves a home only once every cell that the root lists is retired, or has committed in its own log never
+// to serve the home below the recovery's floor. models/retire.pml checks that.
+// Regions' maps and survivors only say which homes to ask about.
 //
 // Say that a home moved from A to B, that A's only survivor missed it, and that no map has it. A's salvage then has
 // the home. While B is silent the recovery waits. If B returns, it answers that it serves the home, which is left alone.
@@ -90,7 +91,7 @@ func (k *Keeper) takeOver(ctx context.Context, recovery *wire.RetiredCell, asked
 		}); err != nil {
 			return nil, err
 		}
-		if s, err = k.survey(ctx, true); err != nil {
+		if s, err = k.surveyAll(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -99,7 +100,7 @@ func (k *Keeper) takeOver(ctx context.Context, recovery *wire.RetiredCell, asked
 // readyTarget closes the homes in the target, until their pages come.
 func (k *Keeper) readyTarget(ctx context.Context, t *takeover, intake *kestrelv1.Intake) error {
 	target := group.ID(t.recovery.Target)
-	// The target may be the only cell left, and the root's map names it in any case.
+	// The target may be the only cell left, and the root has listed it with the recovery.
 	publishing, cancel := context.WithTimeout(ctx, mapPatience)
 	defer cancel()
 	_ = k.Maps.Publish(publishing, target)

@@ -227,15 +227,18 @@ func (p *Prober) ProbeAll(ctx context.Context, sites []string) []*wire.Echo {
 	return p.askAll(ctx, sites, &wire.Probe{})
 }
 
-// FindReplicas lists, by group, those of some sites that have a replica, whether or not any map names them.
-func (p *Prober) FindReplicas(ctx context.Context, sites []string) map[group.ID][]string {
-	found := map[group.ID][]string{}
+// FindReplicas lists, by group, those of some sites that have a replica, whether or not any map names them, and those that do not answer.
+func (p *Prober) FindReplicas(ctx context.Context, sites []string) (found map[group.ID][]string, silent []string) {
+	found = map[group.ID][]string{}
 	for i, echo := range p.askAll(ctx, sites, &wire.Probe{Groups: true}) {
+		if echo == nil {
+			silent = append(silent, sites[i])
+		}
 		for _, id := range echo.GetGroups() {
 			found[group.ID(id)] = append(found[group.ID(id)], sites[i])
 		}
 	}
-	return found
+	return found, silent
 }
 
 func (p *Prober) askAll(ctx context.Context, sites []string, question *wire.Probe) []*wire.Echo {

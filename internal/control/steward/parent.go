@@ -53,6 +53,13 @@ type probeOutcome struct {
 func (s *Steward) tendParent(ctx context.Context, id group.ID, wake <-chan struct{}) {
 	p := &parent{Steward: s, id: id, repairer: newRepairer(), stats: map[group.ID]*wire.Stats{}, probed: make(chan probeOutcome, 16)}
 	defer p.background.Wait()
+	if id == group.Root {
+		p.background.Go(func() {
+			for live := true; live && s.Maps.ListOlderCells(ctx) != nil; {
+				_, live = pause(ctx, passPeriod, nil)
+			}
+		})
+	}
 	for live := true; live; _, live = pause(ctx, p.period()-passGap, wake) {
 		if err := p.pass(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, directory.ErrStale) {
 			s.Log.Warn("the steward's pass failed", "group", id, "error", err)

@@ -165,6 +165,20 @@ func (a Atlas) Cells() []Placed {
 	return slices.DeleteFunc(a.Groups(), func(p Placed) bool { return !p.ID.IsCell() || p.Creating })
 }
 
+// Unmapped lists the cells that may hold homes by the root's map, while no region's map here says so.
+func (a Atlas) Unmapped() (cells []group.ID) {
+	mapped := map[uint64]bool{}
+	for _, placed := range a.Cells() {
+		mapped[placed.Group] = true
+	}
+	for _, cell := range a.Root().GetCells() {
+		if !mapped[cell] && !a.Retired(group.ID(cell)) {
+			cells = append(cells, group.ID(cell))
+		}
+	}
+	return cells
+}
+
 // regionOf finds the region that serves a cell of a map, unless a successor's map lists the cell
 // too. A region is retired only once its cells are adopted, but the root's map may come before the
 // two that show it.

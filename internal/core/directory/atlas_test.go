@@ -1,10 +1,13 @@
 package directory_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -23,4 +26,17 @@ func TestCellOfARetiredRegionIsItsSuccessorsWhateverMapsAreLate(t *testing.T) {
 			require.Equal(t, []directory.Placed{{Quorum: cell, ID: group.Cell(1, 1), Parent: heir, Region: "heir"}}, groups)
 		}
 	}
+}
+
+func TestTheRootListsEveryFirstCellInAFewBytes(t *testing.T) {
+	fleet := topologytest.Fleet(slices.Repeat([]int{200}, 15), func(a, b int) time.Duration { return time.Duration(b-a) * 20 * time.Millisecond })
+	fleet.Settings.SitesPerCell = 5
+	atlas := directory.Atlas(directory.Founding(fleet))
+	require.Len(t, atlas.Root().Cells, 600)
+	require.Len(t, atlas.Cells(), 600)
+	require.Empty(t, atlas.Unmapped())
+	require.Len(t, atlas[:len(atlas)-1].Unmapped(), 40, "the last region's map is missing")
+	list := &wire.Map{Cells: atlas.Root().Cells}
+	require.Less(t, list.SizeVT(), 2000)
+	t.Logf("%d of %d bytes", list.SizeVT(), atlas.Root().SizeVT())
 }

@@ -51,6 +51,9 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		Charters:         upsert(old.Charters, change.Charters, (*wire.Charter).GetGroup),
 		SpentGenerations: old.SpentGenerations,
 		Turn:             old.Turn,
+
+		Cells:         upsert(old.Cells, change.Cells, func(cell uint64) uint64 { return cell }),
+		ListsAllCells: old.ListsAllCells || change.ListsAllCells,
 	}
 	if len(change.Turn) > 0 {
 		next.Turn = change.Turn

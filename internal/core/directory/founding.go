@@ -20,7 +20,7 @@ const FoundedClosed = 1
 // Founding lays out a new cluster and returns its first maps, the root's first. Founders read them from
 // a file, so they agree although the topology file or the placement rules change later.
 func Founding(fleet *topology.Topology) []*wire.Map {
-	root := &wire.Map{Group: uint64(group.Root), Version: 1, Settings: SettingsEntry(fleet.Settings)}
+	root := &wire.Map{Group: uint64(group.Root), Version: 1, Settings: SettingsEntry(fleet.Settings), ListsAllCells: true}
 	all := []*wire.Map{root}
 	for _, g := range placement.Genesis(fleet) {
 		quorum := &wire.Quorum{Group: uint64(g.ID), Voters: g.Voters, Desired: g.Voters}
@@ -30,6 +30,7 @@ func Founding(fleet *topology.Topology) []*wire.Map {
 		if g.ID.IsCell() {
 			parent := all[len(all)-1]
 			parent.Quorums = append(parent.Quorums, quorum)
+			root.Cells = append(root.Cells, quorum.Group)
 			for _, home := range g.Homes {
 				parent.Homes = append(parent.Homes, &wire.HomeEntry{Name: home, Group: quorum.Group, Epoch: FirstEpoch})
 				root.Homes = append(root.Homes, &wire.HomeEntry{Name: home, Group: parent.Group, Epoch: FirstEpoch})

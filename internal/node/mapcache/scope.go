@@ -203,24 +203,67 @@ func (c *Client) swapWithMajority(ctx context.Context, cell group.ID, save bool)
 	return fmt.Errorf("%w: only %d of the %d voters of %v answer", route.ErrRefused, answered, len(voters), cell)
 }
 
-// LearnPublished learns of every cell that has been given a home, even if its region's quorum and other cells are lost.
-func (c *Client) LearnPublished(ctx context.Context) error {
-	defer c.Route()
-	return c.swapWithMajority(ctx, group.Root, false)
+// ListOlderCells completes the root's list of cells in a cluster that is from before release 0.6.0, and does nothing once it is whole.
+//
+// Those releases gave homes only to cells in a region's map, and no longer run. So it is enough to read each region once.
+func (c *Client) ListOlderCells(ctx context.Context) error {
+	if c.Atlas().Root().GetListsAllCells() {
+		return nil
+	}
+	if err := c.Insist(ctx); err != nil {
+		return err
+	}
+	return c.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
+		if root.ListsAllCells {
+			return nil, nil
+		}
+		return &wire.Change{Cells: c.unlisted(root), ListsAllCells: true}, nil
+	})
+}
+
+// unlisted is the cells of the cached maps that a root lacks.
+func (c *Client) unlisted(root *wire.Map) (cells []uint64) {
+	for _, cell := range c.Atlas().Cells() {
+		if !slices.Contains(root.Cells, cell.Group) {
+			cells = append(cells, cell.Group)
+		}
+	}
+	return cells
+}
+
+// list has the root's log list a cell. None is ever removed, so a cached map that has it will do.
+func (c *Client) list(ctx context.Context, cell group.ID) error {
+	if slices.Contains(c.Atlas().Root().GetCells(), uint64(cell)) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lastPatience)
+	defer cancel()
+	err := c.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
+		if slices.Contains(root.Cells, uint64(cell)) {
+			return nil, nil
+		}
+		// A new region's cells all ask at once, and would otherwise take turns.
+		return &wire.Change{Cells: append(c.unlisted(root), uint64(cell))}, nil
+	})
+	if err != nil {
+		// Whether or not it is listed, it has been given nothing.
+		return fmt.Errorf("%w: the root must list %v before its first home: %s", route.ErrRefused, cell, bare(err))
+	}
+	return nil
 }
 
 // Publish must succeed before a cell is given a home. It has most voters of some cell that has
 // homes already save this node's maps, where [Client.Current] finds them without any parent.
-// So do most of the root's voters, where [Client.LearnPublished] finds them without any cell.
+// It also has the root list the cell, so that every recovery asks it.
 func (c *Client) Publish(ctx context.Context, cell group.ID) error {
 	if homes, err := c.homesOf(ctx, cell); err != nil || len(homes) > 0 {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, cellPatience)
-	defer cancel()
-	if err := c.swapWithMajority(ctx, group.Root, true); err != nil {
+	if err := c.list(ctx, cell); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
 	others := slices.DeleteFunc(c.Atlas().Cells(), func(p directory.Placed) bool { return p.ID == cell })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	published := make(chan struct{}, len(others))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
@@ -78,10 +79,20 @@ func (w *world) serve(network transport.Network, site, from string, payload []by
 		return
 	case id.IsCell():
 		reply.Body = wire.Encode(&wire.Answer{Stats: &wire.Stats{Homes: w.homes[id]}})
+	case len(envelope.Request.GetCommand()) > 0:
+		change := &wire.Change{}
+		require.NoError(w.t, change.UnmarshalVT(envelope.Request.Command))
+		w.commit(id, change)
 	default:
 		reply.Body = wire.Encode(w.truth.Map(id))
 	}
 	network.Send(from, transport.LaneRequest, transport.KindReply, wire.Encode(reply))
+}
+
+func (w *world) commit(id group.ID, change *wire.Change) {
+	next, err := directory.Changed(w.truth.Map(id), change)
+	require.NoError(w.t, err)
+	w.truth, _ = w.truth.With(next)
 }
 
 func (w *world) set(change func()) {
@@ -101,9 +112,7 @@ func (w *world) addCell(steward string, voters ...string) group.ID {
 			},
 		} {
 			change.Version = w.truth.Map(id).Version
-			next, err := directory.Changed(w.truth.Map(id), change)
-			require.NoError(w.t, err)
-			w.truth, _ = w.truth.With(next)
+			w.commit(id, change)
 		}
 	})
 	require.NoError(w.t, w.clients[steward].Refresh(w.t.Context()))
@@ -227,7 +236,7 @@ func TestAStartingNodeAsksUntilItsMapsAreCurrent(t *testing.T) {
 	})
 }
 
-func TestTheRootsVotersKnowEveryCellThatHasHadAHome(t *testing.T) {
+func TestTheRootListsACellBeforeItsFirstHome(t *testing.T) {
 	withWorld(t, topologytest.Reference(3, 20), "", func(w *world) {
 		idle := w.idle()
 		cell := w.addCell(idle[0], idle[0])
@@ -236,12 +245,51 @@ func TestTheRootsVotersKnowEveryCellThatHasHadAHome(t *testing.T) {
 				w.down[placed.ID] = placed.ID != group.Root
 			}
 		})
+		w.hub.Drop(func(m transporttest.Message) bool { return m.Kind == transport.KindDirectory })
 		stale := w.clients[idle[1]]
-		knows := func() bool {
-			return slices.ContainsFunc(stale.Atlas().Cells(), func(p directory.Placed) bool { return p.ID == cell })
-		}
-		require.False(t, knows())
-		require.NoError(t, stale.LearnPublished(w.t.Context()))
-		require.True(t, knows())
+		_, err := stale.Read(w.t.Context(), group.Root)
+		require.NoError(t, err)
+		require.Contains(t, stale.Atlas().Root().Cells, uint64(cell))
+	})
+}
+
+func TestOnlyAnUnlistedCellWaitsForTheRoot(t *testing.T) {
+	withWorld(t, topologytest.Reference(3, 20), "", func(w *world) {
+		idle := w.idle()
+		client, cell := w.clients[idle[0]], w.addCell(idle[0], idle[0])
+		w.set(func() { w.down[group.Root], w.homes[cell] = true, nil })
+		require.NoError(t, client.Publish(w.t.Context(), cell))
+
+		unlisted := cell + 1
+		client.caller.Table().Learn(unlisted, idle[:1], 1)
+		err := client.Publish(w.t.Context(), unlisted)
+		require.ErrorIs(t, err, route.ErrRefused)
+		require.ErrorContains(t, err, "the root must list")
+	})
+}
+
+func TestAnEarlierReleasesCellsAreListedOnceEveryRegionHasAnswered(t *testing.T) {
+	withWorld(t, topologytest.Reference(3, 20), "", func(w *world) {
+		client, unseen := w.clients[w.idle()[0]], group.Cell(2, 99)
+		want := append(slices.Clone(w.truth.Root().Cells), uint64(unseen))
+		w.set(func() {
+			root := proto.CloneOf(w.truth.Root())
+			root.Version, root.Cells, root.ListsAllCells = 2, nil, false
+			w.truth, _ = w.truth.With(root)
+			client.Learn(root)
+			voters := []string{"r1-s0"}
+			w.commit(group.Region(2), &wire.Change{Version: 1, Quorums: []*wire.Quorum{{Group: uint64(unseen), Voters: voters, Desired: voters}}})
+			w.down[group.Region(2)] = true
+		})
+		require.Error(t, client.ListOlderCells(w.t.Context()))
+		require.False(t, client.Atlas().Root().ListsAllCells)
+
+		w.set(func() { w.down[group.Region(2)] = false })
+		require.NoError(t, client.ListOlderCells(w.t.Context()))
+		require.True(t, w.truth.Root().ListsAllCells)
+		require.ElementsMatch(t, want, w.truth.Root().Cells)
+
+		w.set(func() { w.down[group.Region(2)] = true })
+		require.NoError(t, client.ListOlderCells(w.t.Context()), "it is done once")
 	})
 }
