@@ -24,10 +24,7 @@ The model has one recovery with one floor. The code needed five things more:
 | A live cell has the best copy, frozen. Serving that and filling the target from the file, under one floor, would be two servers | The target is filled only once no cell shows a frozen copy. One is served in place only once it is the only one |
 | Another `--to`, a lost target and a second recovery each had their own steps | Each is a new floor, whose bar voids the earlier attempt |
 | Two recoveries that both list a home outbid each other | The newest copy goes on, and the other yields |
-| "Every cell" needs a list. A region that is cut off could found a cell, move a home there, and be lost | Most of the root's voters save a cell's map before its first home, and a recovery asks most of them |
-
-The last is no root commit. It would fail if most of the root's voters were replaced or wiped before gossip had carried the map to any site that the recovery reaches, while that cell and its region's quorum were both out of reach.
-Listing cells in the root's map would close that too, but the root would have to follow their voters for an operator to give one up.
+| "Every cell" needs a list. A region that is cut off could found a cell, move a home there, and be lost | [The root's log lists a cell](listing-cells.md) before its first home |
 
 ## Options
 
@@ -44,13 +41,13 @@ The earlier fix had rejected this rule, for fear that it would stall the loss of
 ## What it costs and deletes
 
 A cell that has nothing to do with the loss, and has no majority, must return or be given up too. Each live cell commits one entry for up to 2,048 homes, and keeps a few bytes for each. That is not measured in a large fleet.
-A move no longer commits to a parent, and needs none unless its target is empty. A frozen copy whose target is retired is served by the recovery, and no longer by its own cell's guess.
+A move no longer commits to a parent, and needs none unless its target is new. A frozen copy whose target is retired is served by the recovery, and no longer by its own cell's guess.
 Gone are the notes, the flag, the doubts, the proofs of arrivals and the order among waiting cells. Old entries with notes still apply, and raise the map's version as they did.
 A recovery that 0.5.0 had left with one home half filled was finished after the upgrade, with all 400 records (one run).
 
 ## Checks
 
-`models/retire.pml` holds, and Spin rejects its three broken variants. `TestRandomRecoveriesServeAHomeOnceAndFromItsBestCopy` runs five real cell state machines, the real plan and the real choice of steps, with two operators at once.
+`models/retire.pml` holds, and Spin rejects its broken variants. `TestRandomRecoveriesServeAHomeOnceAndFromItsBestCopy` runs five real cell state machines, the real plan and the real choice of steps, with two operators at once.
 Steps are late, lost and repeated, surveys are not of one moment, and a survivor is any earlier state. It does not run the calls themselves, nor fork a log; tables and cases cover those.
 
 - **It found a livelock** in the first version, in 1 of about 3,000 seeds. One recovery had a copy, the other had lost the home, and each took a new floor to get above the other's bar: 31 floors in that run, of a generation's 500.

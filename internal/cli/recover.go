@@ -57,8 +57,13 @@ func (c change) recoverCells(ctx context.Context, cells []string, options recove
 	}
 	if _, err := os.Stat(options.save); errors.Is(err, fs.ErrNotExist) {
 		// This node may not be the one that has watched the cell.
-		if _, err := makePlan(); err != nil {
+		plan, err := makePlan()
+		if err != nil {
 			return err
+		}
+		if plan.Retired {
+			return codedError{exitRefused, fmt.Errorf("%s is retired, and %s does not exist: name the file that the recovery saved. "+
+				"If it is lost, use restore --home or admin open-home for each home that status names", cell, options.save)}
 		}
 		if _, err := saveBackup(ctx, c.connection, options.save, &kestrelv1.ReadBackupRequest{Cell: cell, OtherCells: others}); err != nil {
 			return err

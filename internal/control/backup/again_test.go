@@ -350,3 +350,27 @@ func TestNoHomeOpensWhileARestoreWaitsForTheOldLeases(t *testing.T) {
 	admin(0, "is open", "admin", "open-home", "r0-s1")
 	admin(0, "home other is in", "admin", "add-home", "other", "r0")
 }
+
+func TestAHalfRecoveredHomeIsGivenUpWithoutItsFile(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1, 1, 1)
+	highest := o.put(o.session(client.Controller{Name: "writer"}), "r0-s0/key", []byte("saved")).Fence()
+	o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
+	command := o.interruptRecovery(group.Cell(1, 1), "cell-2-1")
+	path := command[len(command)-1]
+	file, err := backupfile.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	request := &kestrelv1.RetireCellRequest{Cell: "cell-1-1", Source: file.Source, Summary: file.Summary}
+	o.await("the target to be ready for pages", func() bool {
+		intake, _ := kestrelv1.NewBackupClient(o.Dial().Conn()).RetireCell(t.Context(), request)
+		return len(intake.GetHomes()) == 1
+	})
+
+	require.NoError(t, os.Remove(path))
+	o.Expect(0, "home r0-s0 is open", "admin", "open-home", "r0-s0")
+	o.Expect(4, "If it is lost, use restore --home or admin open-home", command...)
+	require.Empty(t, o.contents("r0-s0/"))
+	require.Greater(t, o.nextFence("r0-s0/key"), highest)
+	o.Expect(0, "of 3 homes", "backup", filepath.Join(t.TempDir(), "backup"))
+}

@@ -189,7 +189,7 @@ func (k *Keeper) openClosed(ctx context.Context, s *survey, name string) error {
 		return refusef("no cell answers for home %s", name)
 	case !h.state.Restoring:
 		return nil
-	case !awaited(h.state):
+	case !awaited(h.state) && !halfRecovered(root, h.state):
 		return refusef("home %s is half restored: finish that instead", name)
 	}
 	if err := k.checkOpening(s, root); err != nil {

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/backupfile"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -91,4 +92,20 @@ func TestAsManyHomesAsAFleetMayHaveAreRestored(t *testing.T) {
 	// More than one call's worth stands for the rest, which would take minutes.
 	o.Expect(0, "restored 2100 records", "restore", craft(t, pages[:2100]...), "--generation", "1")
 	o.Expect(0, "saved 2100 records of 2101 homes", "backup", filepath.Join(t.TempDir(), "again"))
+}
+
+func TestACellWithMoreHomesThanOneCallTakesIsRecovered(t *testing.T) {
+	t.Parallel()
+	pages := make([]*kestrelv1.BackupPage, 2100)
+	for i := range pages {
+		pages[i] = &kestrelv1.BackupPage{Home: fmt.Sprintf("h%04d", i)}
+		pages[i].Records = []*kestrelv1.BackupRecord{{Key: pages[i].Home + "/key", Value: []byte{byte(i)}, Version: 1, Fence: 9}}
+	}
+	o := start(t, 1, 1, 1)
+	o.Expect(0, "restored 2100 records", "restore", craft(t, pages...), "--generation", "1", "--wait", "90s")
+	want := o.contents("")
+	o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
+	o.loseReplicas(group.Cell(1, 1), o.Sites[1:]...)
+	require.Contains(t, o.confirm(o.plan("cell-1-1"), "cell-1-1"), "recovered 2100 records of 2101 homes")
+	require.Equal(t, want, o.contents(""))
 }

@@ -23,6 +23,16 @@ func attemptsOf(recovery *wire.RetiredCell) []*wire.RetiredCell {
 	return append(slices.Clone(recovery.Abandoned), recovery)
 }
 
+// halfFilled reports whether some attempt of a recovery has begun to fill a home.
+func halfFilled(recovery *wire.RetiredCell, state *wire.HomeState) bool {
+	return state.GetRestoring() && slices.ContainsFunc(attemptsOf(recovery), func(r *wire.RetiredCell) bool { return filledBy(state, recovery.Source, r.Floor) })
+}
+
+// halfRecovered reports whether a home waits for the rest of a salvage, whose file may be lost.
+func halfRecovered(root *wire.Map, state *wire.HomeState) bool {
+	return slices.ContainsFunc(recoveries(root), func(recovery *wire.RetiredCell) bool { return halfFilled(recovery, state) })
+}
+
 // closers gives the last recovery that found no copy of each home.
 func closers(root *wire.Map) map[string]*wire.RetiredCell {
 	last := map[string]*wire.RetiredCell{}

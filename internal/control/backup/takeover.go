@@ -121,7 +121,7 @@ func newTakeover(s *survey, recovery *wire.RetiredCell, asked order, intake *kes
 		unserved := s.unserved(home.Name)
 		closed := !unserved && awaited(h.state)
 		switch {
-		case !unserved && !closed && !t.halfFilled(h.state):
+		case !unserved && !closed && !halfFilled(recovery, h.state):
 			if h.state.GetPhase() == wire.HomeState_SERVING && t.highestBar(home.Name) > h.epoch {
 				t.lagging = append(t.lagging, home.Name)
 			}
@@ -175,11 +175,6 @@ func (t *takeover) yields(home *kestrelv1.BackupHome) bool {
 // later reports whether another recovery, which may be nil, began after this one.
 func (t *takeover) later(other *wire.RetiredCell) bool {
 	return other != nil && attemptsOf(other)[0].Floor > attemptsOf(t.recovery)[0].Floor
-}
-
-// halfFilled reports whether some attempt of this recovery has begun to fill a home.
-func (t *takeover) halfFilled(state *wire.HomeState) bool {
-	return state.GetRestoring() && slices.ContainsFunc(attemptsOf(t.recovery), func(r *wire.RetiredCell) bool { return filledBy(state, t.recovery.Source, r.Floor) })
 }
 
 func (t *takeover) highestBar(name string) (bar uint64) {

@@ -53,6 +53,8 @@ type world struct {
 	fence, keys uint64
 	// best is the most records of any copy that the first plan could have read.
 	best uint64
+	// refills says that operators also open the home empty or restore it, and refilled that one has tried to.
+	refills, refilled bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -291,6 +293,30 @@ func (w *world) fill(recovery *wire.RetiredCell, lost bool) {
 	})
 }
 
+// refill sends what open-home would, or restore --home. Neither asks any other cell than the home's.
+func (w *world) refill(restore bool, pause func()) {
+	s := w.survey(pause)
+	h := s.holders["home"]
+	vacant := len(s.unheard()) == 0 && (h.state.GetRestoring() || h.state.GetRecords() == 0 && h.state.GetPhase() == wire.HomeState_SERVING)
+	givable := awaited(h.state) || halfRecovered(s.atlas.Root(), h.state)
+	if h.state == nil || !s.answers(h.cell) || !givable && !(restore && vacant) {
+		return
+	}
+	w.refilled = true
+	floor, source := s.atlas.Root().FenceFloor, uint64(givenUp)
+	if restore {
+		floor, source = uint64(Generation(w.root.FenceFloor)+1)<<lease.GenerationShift, w.random.Uint64()|1<<63
+		w.root, _ = directory.Changed(w.root, &wire.Change{Version: w.root.Version, FenceFloor: floor})
+	}
+	pause()
+	cell, page := w.cell(uint64(h.cell)), &wire.ExportPage{Source: source, Fence: floor, Revision: floor}
+	w.send(cell, &wire.MoveStep{Step: wire.MoveStep_RESTORE, Epoch: h.epoch + 1, Page: page}, func(result *wire.Result) {
+		if result.Code == wire.Code_OK {
+			w.send(cell, &wire.MoveStep{Step: wire.MoveStep_INSTALL, Epoch: result.Home.Epoch, Page: &wire.ExportPage{Source: source, Restore: true}}, nil)
+		}
+	})
+}
+
 // operate starts recoveries, repeats any of them, and now and then names another target or does without a file.
 func (w *world) operate(yield func(struct{}) bool) {
 	live := true
@@ -299,7 +325,9 @@ func (w *world) operate(yield func(struct{}) bool) {
 		switch all := recoveries(w.root); {
 		case len(all) == 0 || w.random.IntN(4) == 0:
 			w.retire(pause)
-		case w.random.IntN(10) == 0:
+		case w.refills && w.random.IntN(4) == 0:
+			w.refill(w.random.IntN(2) == 0, pause)
+		case w.random.IntN(10) == 0 || w.refills && w.random.IntN(3) == 0:
 			w.takeOver(all[len(all)-1], false, false, pause)
 		default:
 			w.takeOver(all[w.random.IntN(len(all))], true, w.random.IntN(10) == 0, pause)
@@ -327,6 +355,10 @@ func (w *world) run() string {
 		for _, recovery := range recoveries(w.root) {
 			w.takeOver(recovery, true, false, func() {})
 		}
+		if w.refilled {
+			w.takeOver(newestRecovery(w.root), false, false, func() {})
+			w.refill(true, func() {})
+		}
 		for _, c := range w.cells {
 			w.drive(c)
 			w.happen(false)
@@ -334,12 +366,13 @@ func (w *world) run() string {
 	}
 	servers := w.servers()
 	if len(servers) == 0 {
+		require.False(w.t, w.refilled, "the home cannot be restored")
 		require.True(w.t, slices.ContainsFunc(w.cells, func(c *worldCell) bool { return !c.lost && awaited(c.home()) }), "the home is neither served nor closed")
 		require.False(w.t, slices.ContainsFunc(recoveries(w.root), func(r *wire.RetiredCell) bool { return len(r.Homes) > 0 }), "the home is closed, and a salvage has it")
 		return "closed"
 	}
 	home := servers[0].home()
-	if len(w.files) == 1 {
+	if len(w.files) == 1 && !w.refilled {
 		require.GreaterOrEqual(w.t, home.Records, w.best, "a better copy had survived")
 	}
 	for _, c := range w.cells {
@@ -360,4 +393,21 @@ func TestRandomRecoveriesServeAHomeOnceAndFromItsBestCopy(t *testing.T) {
 	}
 	t.Log(ends)
 	require.Len(t, ends, 4, "the runs do not reach every end")
+}
+
+func TestRandomRecoveriesBesideOpenHomeAndRestore(t *testing.T) {
+	t.Parallel()
+	refilled := 0
+	for seed := range uint64(*seeds) {
+		w := newWorld(t, seed)
+		w.refills = true
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { w.t = t; w.run() }) {
+			return
+		}
+		if w.refilled {
+			refilled++
+		}
+	}
+	t.Log(refilled)
+	require.Positive(t, refilled)
 }
