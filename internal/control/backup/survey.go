@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -80,15 +79,7 @@ func (k *Keeper) survey(ctx context.Context, salvage bool) (*survey, error) {
 	if !s.atlas.Complete() {
 		return nil, refusef("this node has no map of the cluster yet")
 	}
-	replicas := sync.OnceValues(func() (map[group.ID][]string, []string) {
-		var sites []string
-		for _, region := range k.Topology().Regions {
-			for _, site := range region.Sites {
-				sites = append(sites, site.Name)
-			}
-		}
-		return k.Prober.FindReplicas(ctx, sites)
-	})
+	replicas := sync.OnceValues(func() (map[group.ID][]string, []string) { return k.findReplicas(ctx) })
 	unasked := s.atlas.Cells()
 	if salvage {
 		for _, id := range s.atlas.Unmapped() {
@@ -110,48 +101,13 @@ func (k *Keeper) survey(ctx context.Context, salvage bool) (*survey, error) {
 	return s, ctx.Err()
 }
 
-// placeUnmapped stands in for the entry of a cell that only the root lists. Its voters may be at any site that has a replica, or does not say.
-func (k *Keeper) placeUnmapped(atlas directory.Atlas, id group.ID, sites []string) directory.Placed {
-	if len(sites) == 0 {
-		// No replica is left, as any site can confirm.
-		sites = []string{k.Site}
+// findReplicas asks every site.
+func (k *Keeper) findReplicas(ctx context.Context) (found map[group.ID][]string, silent []string) {
+	var sites []string
+	for site := range k.Topology().Sites() {
+		sites = append(sites, site.Name)
 	}
-	parent := group.Region(id.RegionNumber())
-	return directory.Placed{ID: id, Parent: parent, Region: directory.Region(atlas.Root(), parent).GetName(), Quorum: &wire.Quorum{Group: uint64(id), Voters: sites}}
-}
-
-// surveyAll is the survey of a recovery, which must overlook no cell that may have a home. It first reads some regions' maps, if they answer.
-//
-// It reads the root's list of cells after they have answered. Say that A is retired, a new cell C is then listed, and B moves
-// a home to C before it is asked. B truly answers that it does not serve the home, and only the later list has C.
-func (k *Keeper) surveyAll(ctx context.Context, regions ...group.ID) (*survey, error) {
-	if err := k.Maps.ListOlderCells(ctx); err != nil {
-		return nil, fmt.Errorf("%w; the root cannot list every cell until all region quorums have answered once since the upgrade: "+
-			"bring them back, or salvage a backup and restore it into a new cluster", err)
-	}
-	for {
-		for _, id := range k.Maps.Atlas().Unmapped() {
-			regions = append(regions, group.Region(id.RegionNumber()))
-		}
-		k.answering(ctx, regions)
-		s, err := k.survey(ctx, true)
-		if err != nil {
-			return nil, err
-		}
-		root, err := k.readRoot(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if s.covers(root) {
-			return s, nil
-		}
-		regions = nil
-	}
-}
-
-// covers reports whether each cell that a root lists was retired or has been asked.
-func (s *survey) covers(root *wire.Map) bool {
-	return !slices.ContainsFunc(root.Cells, func(cell uint64) bool { return s.accounts[group.ID(cell)] == nil && !s.atlas.Retired(group.ID(cell)) })
+	return k.Prober.FindReplicas(ctx, sites)
 }
 
 // unmapped lists the cells that homes have moved to and that the cached maps lack.

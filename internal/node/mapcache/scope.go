@@ -210,14 +210,19 @@ func (c *Client) ListOlderCells(ctx context.Context) error {
 	if c.Atlas().Root().GetListsAllCells() {
 		return nil
 	}
-	if err := c.Insist(ctx); err != nil {
+	if err := c.Refresh(ctx); err != nil {
 		return err
 	}
+	return c.CompleteList(ctx, nil)
+}
+
+// CompleteList has the root list the cells of the cached maps and some others, and note that no older one is left.
+func (c *Client) CompleteList(ctx context.Context, others []uint64) error {
 	return c.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
 		if root.ListsAllCells {
 			return nil, nil
 		}
-		return &wire.Change{Cells: c.unlisted(root), ListsAllCells: true}, nil
+		return &wire.Change{Cells: append(c.unlisted(root), others...), ListsAllCells: true}, nil
 	})
 }
 
