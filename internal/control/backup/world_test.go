@@ -298,8 +298,8 @@ func (w *world) refill(restore bool, pause func()) {
 	s := w.survey(pause)
 	h := s.holders["home"]
 	vacant := len(s.unheard()) == 0 && (h.state.GetRestoring() || h.state.GetRecords() == 0 && h.state.GetPhase() == wire.HomeState_SERVING)
-	givable := awaited(h.state) || halfRecovered(s.atlas.Root(), h.state)
-	if h.state == nil || !s.answers(h.cell) || !givable && !(restore && vacant) {
+	allowed := restore && vacant || awaited(h.state) || halfRecovered(s.atlas.Root(), h.state)
+	if h.state == nil || !s.answers(h.cell) || !allowed {
 		return
 	}
 	w.refilled = true
