@@ -71,6 +71,7 @@ The code is no shorter: 1,466 lines for the same jobs, and 108 to convert rolls.
 It checks the invariant every 100 ms. It passes 400 seeds. `TestRoamingShowsPlantedBugs` takes two rules out.
 
 - The first restore test failed: the node did not read its list again, since the code took a home's first epoch, zero, for an unknown one.
+- `search/stale-node-omits-new-region` got no verdict once a new cell waited for all its founders: the new sites could not read their lists, and stayed flagged. A home that its region has yet to place now reads as empty.
 - A leap of the fleet's time counted as time that a dial had taken, so a restarted node gave a dead member 3 s and its first query failed. The rolls' traffic had hidden that in one test.
 
 [One case](search-limits.md) is beyond any design: hosts that only a cut-off site has ever heard, when that site is retired.

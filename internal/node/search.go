@@ -20,7 +20,7 @@ import (
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	service.Listed = n.listed
-	service.Cells = &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas}
+	service.Cells = &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas, ReadMap: n.Maps.Read}
 	service.Stranded = n.stranded
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()

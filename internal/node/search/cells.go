@@ -99,6 +99,8 @@ type Routed struct {
 	Site   string
 	Caller *route.Caller
 	Atlas  func() directory.Atlas
+	// ReadMap is linearizable.
+	ReadMap func(context.Context, group.ID) (*wire.Map, error)
 
 	// homes was derived from atlas.
 	atlas directory.Atlas
@@ -166,11 +168,34 @@ func hostsQuery(query *hostwire.HostsQuery) route.CellQuery {
 
 // Query implements [Cells].
 func (r *Routed) Query(ctx context.Context, home string, query *hostwire.HostsQuery) ([]*hostwire.HostList, error) {
-	answer, _, err := r.Caller.QueryHome(ctx, home, hostsQuery(query))
-	if err == nil && answer.Code != wire.Code_OK {
-		err = errors.New(answer.Detail)
+	empty := []*hostwire.HostList{{Home: home}}
+	if r.unplaced(ctx, home) {
+		return empty, nil
 	}
-	return answer.GetHosts(), err
+	asked := hostsQuery(query)
+	asked.MayBeUncreated = true
+	answer, cell, err := r.Caller.QueryHome(ctx, home, asked)
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.Code != wire.Code_OK:
+		return nil, errors.New(answer.Detail)
+	case cell == 0:
+		return empty, nil
+	}
+	return answer.Hosts, nil
+}
+
+// unplaced reports whether a new home has yet to be given a cell, and so has no list. Its site need then not wait for
+// a new region's cells. The node's own maps may be old, so the region's quorum must say so.
+func (r *Routed) unplaced(ctx context.Context, home string) bool {
+	atlas := r.Atlas()
+	entry := directory.Home(atlas.Root(), home)
+	if entry == nil || entry.Epoch != directory.FirstEpoch || directory.Home(atlas.Map(group.ID(entry.Group)), home) != nil {
+		return false
+	}
+	region, err := r.ReadMap(ctx, group.ID(entry.Group))
+	return err == nil && region.GetVersion() > 0 && !region.Sealed && directory.Home(region, home) == nil
 }
 
 // QueryAll implements [Cells]. Any replica will do: a listing that is out of date can no longer be struck.
