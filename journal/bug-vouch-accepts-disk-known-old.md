@@ -4,7 +4,7 @@
 - **Showed:** status suggested vouching for a restored disk, though the present voters had shared later writes with it. The command exited 0, a write was lost and a fence repeated.
 - **Cause:** a short log alone shows nothing, since its voter may only have lagged. Nobody kept how far it had been.
 - **Fix:** each replica saves the highest index that it has heard each peer apply, and tells the peer. A log that ends before that is on a disk that has gone back.
-  No word makes it count as current. The site's other replicas share the disk, so `vouch` refuses the whole site until its node restarts.
+  No word makes it count as current. The site's other replicas share the disk, so `vouch` refuses [each until it has had a vote again](bug-exposed-machine-votes-in-other-cells.md).
 - **Options:** a count of writes would be passed again by an old disk that keeps pledging, and the finding would have to be saved. An applied index needs no such state, and heartbeats had it already.
   Counting the disk as empty was rejected: five voters restored from images a moment apart would then each expose the others, and never restart.
 - **A second gain:** if the mark is of the very run that hears it, proof and disk have gone back together, as in a machine restored with its memory. That run gives up its vote.

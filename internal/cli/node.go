@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/node/host"
 	"example.com/kestrel/internal/node/threads"
 )
 
@@ -93,7 +94,7 @@ func configCommand() *cobra.Command {
 			keyringErr = keyring.Serves(site.Addr, site.HTTPAddr)
 		}
 		_, foundingErr := node.ReadFounding(cfg)
-		if err := errors.Join(topologyErr, keyringErr, foundingErr); err != nil {
+		if err := errors.Join(topologyErr, keyringErr, foundingErr, host.CheckDurableMarks(cfg.DurableMarkDir, cfg.DataDir)); err != nil {
 			return codedError{exitUsage, err}
 		}
 		fmt.Fprintf(command.OutOrStdout(), "OK: site %s in region %s of cluster %s (%d regions, %d sites). Its certificate expires on %s.\n",

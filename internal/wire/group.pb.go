@@ -1191,7 +1191,7 @@ type ReplicaStatus struct {
 	Disputed    bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// The term of the last entry applied.
 	AppliedTerm uint64 `protobuf:"varint,90,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	// Since the node started, this or another of its replicas has found its log shorter than a peer has seen it.
+	// This or another of the node's replicas has found its log shorter than a peer has seen it, and this one has had no vote since.
 	WentBack bool `protobuf:"varint,91,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Its mark's file system was replaced between two starts in one boot, as a container's own /dev/shm is.
 	MarkVanished  bool `protobuf:"varint,92,opt,name=mark_vanished,json=markVanished,proto3" json:"mark_vanished,omitempty"`

@@ -11,6 +11,18 @@ import (
 //
 // Say that D heard C apply entry 90, and C comes back with a log that ends at 70. Nobody may then vouch for C. With a log that ends
 // at 90 it may still lack entry 91, which it saved while D was away. So the marks expose disks, and prove none.
+//
+// A node's replicas share its disk and its memory, so what exposes one exposes all, though their own peers have seen nothing.
+
+// Exposures counts how often a node's disk was found to have gone back since its process began, and how often with its proofs.
+type Exposures struct{ Disks, Proofs uint64 }
+
+// Add adds to the count, and returns the total.
+func (e *Exposures) Add(more Exposures) Exposures {
+	e.Disks += more.Disks
+	e.Proofs += more.Proofs
+	return *e
+}
 
 // highWater is nil for a site that has not been heard to apply anything.
 func (r *Replica) highWater(site uint64) *wire.HighWater {
@@ -39,19 +51,34 @@ func (r *Replica) raiseHighWater(p *peer) {
 }
 
 // checkHighWater takes what a peer says of this replica. If this very run has applied what it lacks, its proof has gone back
-// with its disk, as in a machine that is restored with its memory. It is then superseded by what it once was.
+// with its disk, as in a machine that is restored with its memory. What another run has applied says nothing against a voter.
 func (r *Replica) checkHighWater(p *peer) {
 	if !r.behindHighWater(p) {
 		return
 	}
-	mark := p.heartbeat.HighWater
-	if !r.wentBack {
-		r.Logger.Warn("the disk is older than a peer has seen it, and has lost writes", "peer", p.site, "applied", mark.Applied, "log_ends", r.LastIndex())
-	}
-	r.wentBack = true
+	mark, found := p.heartbeat.HighWater, Exposures{Disks: 1}
 	if mark.Lineage == r.identity.Lineage {
-		r.learnRuns(&wire.Run{Site: siteHash(r.Site), Born: r.identity.Born + 1})
+		found.Proofs = 1
+	} else if r.wentBack || r.trust() == wire.Trust_PROVEN {
+		return
 	}
+	r.Logger.Warn("the disk is older than a peer has seen it, and has lost writes", "peer", p.site, "applied", mark.Applied, "log_ends", r.LastIndex())
+	r.Exposures(found)
+}
+
+// heedExposures takes what any of the node's replicas has found, and reports whether this run's proof is in doubt.
+// Its disk stays in doubt until it has a vote again.
+func (r *Replica) heedExposures() bool {
+	total := r.Exposures(Exposures{})
+	doubted := total.Proofs > r.heeded.Proofs
+	if total.Disks > r.heeded.Disks {
+		r.wentBack = true
+	}
+	r.heeded.Disks = total.Disks
+	if r.wentBack && !doubted && r.trust() == wire.Trust_PROVEN {
+		r.wentBack = false
+	}
+	return doubted
 }
 
 // behindHighWater reports whether the disk passes for one that remembers, and lacks entries that the peer has heard the site apply.

@@ -22,6 +22,8 @@ const (
 	// votesHideRuns strips only votes of the runs that their senders know.
 	trustsEarlierRun bug = "voting on a superseded mark"
 	votesHideRuns    bug = "votes that name no runs"
+	// keepsExposure has a replica keep to itself that its machine has gone back.
+	keepsExposure bug = "voting on a disk that another group has exposed"
 	// ignoresMaps has sites pledge to a log that is behind their maps, and ignoresMappedTerm to one that is merely long enough.
 	ignoresMaps       bug = "pledging to a log behind the maps"
 	ignoresMappedTerm bug = "pledging to a long tail of an old term"

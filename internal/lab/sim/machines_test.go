@@ -186,6 +186,31 @@ func TestAMachineRestoredWithItsMemoryIsExposedByPeersThatHaveSeenItGoOn(t *test
 	})
 }
 
+// D1 and E1 have seen C1 go on in cell 1 alone. The write that they lack is in cell 0.
+func TestAMachineThatOneCellExposesVotesInNoOther(t *testing.T) {
+	needsRule(t, plainShape(), func(s scene) {
+		owner, h := s.owner("A2", 0)
+		restored := s.byName["C1"]
+		s.runFor(5 * time.Second)
+		restored.left = &machine{restored.copyDisk(), restored.marks}
+		s.operator.desire(1, []string{"B1", "A1", "C1", "D1", "E1"})
+		s.runFor(5 * time.Second)
+		for _, site := range s.at("D1", "E1") {
+			site.crash()
+		}
+		s.write(owner, h)
+		restored.returnToMachine()
+		s.staysLeaderless(s.at("C1", "D1", "E1"))
+		require.Equal(t, wire.Trust_OUTDATED, restored.members[0].core.Status().Trust, "nobody may vouch for it")
+		s.healAll()
+		require.EqualValues(t, 1, s.model.records[key].version)
+		s.runFor(time.Second)
+		for _, m := range restored.members {
+			require.False(t, m.core.Status().WentBack, "%v has caught up", m)
+		}
+	}, keepsExposure)
+}
+
 // A1 and E1 are switched off and replaced, A1 with a log that is longer than the change's. B1 and C1 are drained, and
 // get new disks and then the maps. D1 goes back to before all this.
 func TestFormerVotersWithNewDisksReviveNothing(t *testing.T) {

@@ -58,7 +58,7 @@ func (s *site) startMember(number int) {
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
 		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, HeldLogBytes: w.heldLogBytes, Tombstone: s.tombstones[number],
-		Committed: m.committed, WallTime: s.wallTime,
+		Committed: m.committed, WallTime: s.wallTime, Exposures: s.exposures(),
 	})
 	if err != nil {
 		w.fail(diskLoads, "%v: %v", m, err)
@@ -68,6 +68,13 @@ func (s *site) startMember(number int) {
 		m.do(func() { m.core.Found(voters, w.founding(number), func() { s.founds[number] = nil }) })
 	}
 	m.rouse()
+}
+
+func (s *site) exposures() func(replica.Exposures) replica.Exposures {
+	if s.w.bug == keepsExposure {
+		return nil
+	}
+	return s.exposed.Add
 }
 
 func (m *member) committed() (term, index uint64) {

@@ -51,6 +51,7 @@ type site struct {
 	armed    time.Duration
 	router   *router
 	gauge    strain.Gauge
+	exposed  replica.Exposures
 	// warmed counts the calls of Warm.
 	warmed int
 	// replies holds what to do with the answer to each request that has gone round the router.
@@ -99,6 +100,7 @@ func (s *site) start() {
 	s.up, s.replies, s.armed = true, map[uint64]func(*wire.Reply){}, liveness.Never
 	s.offset -= s.clock()
 	s.router, s.gauge = s.newRouter(), strain.Gauge{}
+	s.exposed = replica.Exposures{}
 	// Every other region has collectors, as if it were large.
 	layout := &relays.Layout{RelayCount: 1, CollectorCount: s.region % 2}
 	for _, candidate := range slices.Backward(s.w.region(s.region)) {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/store"
 )
 
@@ -27,6 +28,11 @@ func CheckDurableMarks(dir, dataDir string) error {
 		return fmt.Errorf("durable_mark_dir: %w: mount its device, and create the folder", err)
 	}
 	data, err := os.Stat(dataDir)
+	// Before the node is formatted, the folder that will hold its data stands in.
+	for errors.Is(err, os.ErrNotExist) && dataDir != filepath.Dir(dataDir) {
+		dataDir = filepath.Dir(dataDir)
+		data, err = os.Stat(dataDir)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -44,6 +50,17 @@ func (h *Host) markFile(id group.ID) string {
 		dir = filepath.Join(h.DurableMarkDir, h.ClusterID+"."+h.Site)
 	}
 	return filepath.Join(dir, strconv.FormatUint(uint64(id), 10))
+}
+
+// exposures is asked at every message, so it writes only when there is news. Proofs are counted first and read last.
+// A replica that saw only the disk exposed would take its own proof to clear it.
+func (h *Host) exposures(more replica.Exposures) replica.Exposures {
+	if more != (replica.Exposures{}) {
+		h.exposedProofs.Add(more.Proofs)
+		h.exposedDisks.Add(more.Disks)
+	}
+	disks := h.exposedDisks.Load()
+	return replica.Exposures{Disks: disks, Proofs: h.exposedProofs.Load()}
 }
 
 // noteMarkPlace finds out whether the replica's marks go with its process. That shows in a start without proof, in
