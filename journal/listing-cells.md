@@ -44,8 +44,9 @@ That way goes by the sites that the node's maps name. It would miss a cell all o
 
 `models/retire.pml` holds in 1,603,810 states. Spin rejects a home in an unlisted cell, the list as of the retirement, and a list that lacks the older cells.
 
-The simulation of recoveries now also runs the steps of `open-home` and `restore --home` beside two operators, late, lost and repeated. 3,000 seeds pass, of which 1,077 open or restore the home.
-It has fixed cells, so only Spin covers a list that grows during a recovery.
+The simulation of recoveries now also runs the steps of `open-home` and `restore --home` beside two operators, late, lost and repeated. 5,000 seeds pass, of which 1,907 open or restore the home.
+A restore that overwrites records fails seed 311. One that ignores the bar fails only seed 3,618, which is past the default 1,000.
+It has fixed cells, so only Spin covers a list that grows during a recovery. Asking all sites is in no model; `old-move-is-served-twice` runs it, and `upgraded-root-lists-cells` the usual way.
 
 ## Found on the way
 
