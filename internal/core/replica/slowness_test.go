@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
+	r := &Replica{Config: Config{Site: "b"}, now: time.Minute}
+	r.membership.voterSites, r.pacing.strainedAt = []string{"a", "b", "c", "d", "e"}, longAgo
+	hear := func(site string, roundTrip time.Duration) {
+		r.addPeer(site).echo = echo{sentAt: r.now - roundTrip, roundTrip: roundTrip}
+	}
+	offer := func() time.Duration {
+		heartbeat := &wire.Heartbeat{}
+		r.describeSlowness(heartbeat, r.peer("a"))
+		return fromMilliseconds(heartbeat.CommitMs)
+	}
+	hear("a", 2*time.Millisecond)
+	hear("c", 80*time.Millisecond)
+	r.addPeer("d")
+	r.addPeer("e")
+	require.Zero(t, offer(), "to a leader that is well")
+	r.peer("a").heartbeat.Slow = true
+	require.Equal(t, time.Hour, offer(), "with a bare majority")
+	hear("d", 120*time.Millisecond)
+	require.Equal(t, 120*time.Millisecond, offer())
+	r.pacing.strainedAt = r.now - time.Second
+	require.Zero(t, offer(), "from a node that is short of processor time itself")
+}
