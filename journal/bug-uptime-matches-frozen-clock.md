@@ -23,3 +23,9 @@ Only a fleet whose nodes all restart together has close counts. In the simulator
 The last leap came within 6 s of the last start, while sites are flagged anyway.
 
     go test ./internal/lab/searchsim -run BecomeOne -v -sites 600
+
+## What the leap uncovered
+
+`search/restarted-region-trusts-frozen-two` then failed in 3 of 6 runs, with old reports in flagged answers. The restarted nodes' leap made them suspect a split sooner, so at the thaw they had given up on their witnesses.
+A query at such a node waited for nothing, not even after its own answers had brought the frozen count. Release 0.5.0 does the same after a longer freeze.
+Now no answer leaves a node that is unsure of its time, whenever it became so. `TestANodeThatHasGivenUpOnItsWitnessesStillWaitsAfterJoiningTheirCount` fails without that.

@@ -91,6 +91,12 @@ func (n *Node) synchronize(done func(vouched bool)) {
 		done(w.quorum == 0)
 		return
 	}
+	n.awaitWitnesses(done)
+}
+
+// awaitWitnesses calls done in a later step, and not before the node is sure of its time.
+func (n *Node) awaitWitnesses(done func(vouched bool)) {
+	w := &n.witness
 	w.waiting = append(w.waiting, waiter{w.asked + 1, n.time.local, done})
 	if n.time.local >= w.questionDue() {
 		n.askTime()
