@@ -16,7 +16,7 @@ three healthy voters. After growth from three, two faulty disks did. Four patche
 | Grow, and tell the operator to destroy old images | A warning, and no fix |
 | **Fix the size at `init`, and change it by restore** | Chosen. Every membership then ends on a full quorum of disks, so reviving one takes a majority of faulty disks |
 
-The price is an outage to go from three voters to five. `cases/restore/voters-change-by-restore` goes from one to five and on to three, and takes 43 s with all its checks.
+The price is an outage to go from three voters to five. `cases/restore/voters-change-by-restore` goes from one to five and on to three.
 
 Nothing new is saved. A group's size is the length of its desired voters, which the planner now keeps, and a new group takes the root's. We first thought of taking the
 largest in the maps, to finish a growth that an upgrade had interrupted, but that would undo an interrupted shrinking. The changelog asks to finish either first.

@@ -57,6 +57,7 @@ Seconds from `kestrel dev` to `cluster.json`, five runs each on four shared core
 | 1 | 0.7 to 0.8 | 1.5 to 1.6 |
 | 6 | 1.2 to 2.9 | 2.2 to 2.7 |
 | 30 | 3.1 to 3.8 | 2.7 to 2.9 |
+| 120, two runs | 4.2 and 4.9 | 4.3 and 4.5 |
 
 No cell starts before the root now. The root's map grows by about 50 bytes for each first group.
 
