@@ -14,6 +14,8 @@ A run voids the earlier ones only once it is *named*: asked by a recovery electi
 A recovery election begins only if enough sites answer, counting that one as unproven. If it fails, the true machine can stand in for the stray, unproven too.
 A leader swaps identities only while it is in touch with a majority that leaves the old one out. A new leader used to be exempt from that for a moment.
 
+The first version had the leader learn the name as it proposed the swap. Raft drops a proposal during a handover, and one random run found a voter voided with no swap anywhere. Now the leader learns it from its log.
+
 Adding a learner names nothing. A run that votes, or says that it has a vote, has been named, so its hearers may learn that.
 
 | Option | Verdict |

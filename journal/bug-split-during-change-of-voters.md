@@ -12,4 +12,5 @@
 - **Failed attempt:** ending the joint membership sooner was not enough for the case, which split the sites between the call and the change.
 - **Cost:** renewals have less time between the two entries.
 - **Since 0.6.0** it is [an assumption](impossible-recoveries.md), and the case checks that no split has two owners, and that the heal ends the stall.
+  Aimed by the clock it hardly ever hit the window, and so checked no stall. It now slows the disks, splits once the leader shows six voters, and gives no verdict without a stall. All three splits of a run stall.
 - **Test:** `TestAJointMembershipLastsOnlyAFewRoundTrips` in the simulator.

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/kestrel/internal/wire"
 )
 
 // swap is one change of the voters.
@@ -40,13 +42,18 @@ func (r *Replica) swapVoters(called uint64) {
 	case reseats && len(next.voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):
 	default:
 		r.steering.joinedAt = r.now
-		for _, voter := range next.voters {
-			if !r.membership.votes(voter) {
-				r.nameRun(r.peer(r.membership.site(voter)))
-			}
-		}
-		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, next.changes, nil)
+		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, next.changes, &wire.Membership{Runs: r.newcomers(next)})
 	}
+}
+
+// newcomers returns the runs that a swap names. The leader too learns them only from the entry, since Raft may drop the proposal.
+func (r *Replica) newcomers(next swap) (runs []*wire.Run) {
+	for _, voter := range next.voters {
+		if !r.membership.votes(voter) {
+			runs = append(runs, r.peer(r.membership.site(voter)).run)
+		}
+	}
+	return runs
 }
 
 // planTimely is the move or the bench that need not wait for an expiry, if any. A bench and the return from it keep

@@ -113,6 +113,10 @@ func (l *ledger) noteSent(envelope *wire.Envelope) {
 	}
 	for _, message := range envelope.Raft {
 		for _, entry := range message.Entries {
+			// A leader may send an entry before it writes it.
+			if entry.Type != int32(raftpb.EntryNormal) {
+				l.noteOffersIn(&raftpb.Entry{Type: raftpb.EntryType(entry.Type).Enum(), Data: entry.Data})
+			}
 			if at := (position{entry.Term, entry.Index}); (len(entry.Data) == 0 || entry.Type != int32(raftpb.EntryNormal)) && l.sentAt[at] == 0 {
 				l.sentAt[at] = l.w.now
 			}

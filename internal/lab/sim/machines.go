@@ -110,6 +110,15 @@ func (l *ledger) noteOffers(runs []*wire.Run) {
 	}
 }
 
+func (l *ledger) noteOffersIn(entry *raftpb.Entry) {
+	if entry.GetType() != raftpb.EntryConfChangeV2 {
+		return
+	}
+	if change := decodeChange(entry); change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
+		l.noteOffers(decode[wire.Membership](change.Context).Runs)
+	}
+}
+
 // outranked reports whether a later run of the site has been offered a seat.
 func (l *ledger) outranked(s *site, run *wire.Identity) bool {
 	return laterRun(l.offered[xxhash.Sum64String(s.name)], &wire.Run{Born: run.Born, Lineage: run.Lineage})
@@ -125,12 +134,7 @@ func (s *site) superseded(cell int) bool {
 func (d *disk) watchRuns(write replica.LogWrite) {
 	m, l, before := d.member, d.member.ledger(), d.run
 	for _, entry := range write.Entries {
-		if entry.GetType() != raftpb.EntryConfChangeV2 {
-			continue
-		}
-		if change := decodeChange(entry); change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
-			l.noteOffers(decode[wire.Membership](change.Context).Runs)
-		}
+		l.noteOffersIn(entry)
 	}
 	d.run = write.Identity
 	if before == nil || before.Lineage == d.run.Lineage || !slices.Contains(l.membership.Voters, before.Replica) {
