@@ -16,7 +16,7 @@ import (
 
 // maxPlaces is how many places a session takes in one record's queue, which must keep room for others. Further callers wait for one.
 // Its first request gets a place even so, since acquires recall nothing.
-const maxPlaces = 16
+const maxPlaces = limits.FurtherPlaces
 
 // claim is one attempt to acquire a record. It lasts from the request until the lease is handed over, or the
 // request is known to be undone.

@@ -5032,7 +5032,9 @@ type SavedCell struct {
 	// How often an operator has ordered a site off duty, or back.
 	DutyOrders uint64 `protobuf:"varint,18,opt,name=duty_orders,json=dutyOrders,proto3" json:"duty_orders,omitempty"`
 	// How many records of ended sessions the last deal has left.
-	PassedOver    uint64 `protobuf:"varint,19,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver uint64 `protobuf:"varint,19,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// The sessions' leases have been held against their prefixes as whole homes and key spaces.
+	WholePrefixes bool `protobuf:"varint,20,opt,name=whole_prefixes,json=wholePrefixes,proto3" json:"whole_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5170,6 +5172,13 @@ func (x *SavedCell) GetPassedOver() uint64 {
 		return x.PassedOver
 	}
 	return 0
+}
+
+func (x *SavedCell) GetWholePrefixes() bool {
+	if x != nil {
+		return x.WholePrefixes
+	}
+	return false
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -6306,7 +6315,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\atouched\x18< \x01(\x04R\atouched\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x85\x04\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xac\x04\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -6325,7 +6334,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vduty_orders\x18\x12 \x01(\x04R\n" +
 	"dutyOrders\x12\x1f\n" +
 	"\vpassed_over\x18\x13 \x01(\x04R\n" +
-	"passedOver\"Z\n" +
+	"passedOver\x12%\n" +
+	"\x0ewhole_prefixes\x18\x14 \x01(\bR\rwholePrefixes\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

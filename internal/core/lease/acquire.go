@@ -199,7 +199,7 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 		result.Code, result.Owner, result.AskAgain = wire.Code_HELD, r.ownerName(), r.owner.session == mine.session && s.current()
 	case holder != nil:
 		result.Code, result.Owner = wire.Code_HELD, holder.name
-	case len(r.queue) >= limits.QueueLength:
+	case s.queueFull(r, mine.session):
 		result.Code, result.Detail = wire.Code_FULL, "the record's queue is at its limit"
 	default:
 		turn := s.turn(r, mine, len(r.queue))
@@ -207,6 +207,24 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 		result.Code, result.Owner = wire.Code_QUEUED, r.ownerName()
 		s.heedRequests(r)
 	}
+}
+
+// queueFull counts sessions' first places apart from their further ones, so that no session keeps out another.
+func (s *State) queueFull(r *record, c *session) bool {
+	if len(r.queue) < limits.QueueLength {
+		return false
+	}
+	if s.format < replica.Format060 {
+		return true
+	}
+	waiting := map[*session]bool{}
+	for _, w := range r.queue {
+		waiting[w.session] = true
+	}
+	if waiting[c] {
+		return len(r.queue)-len(waiting) >= limits.QueueLength*limits.FurtherPlaces
+	}
+	return len(waiting) >= limits.QueueLength
 }
 
 // turn is the place of a waiter that has so many before it. A request passes those of other pools: it would recall

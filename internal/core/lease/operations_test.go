@@ -57,6 +57,19 @@ func TestInputPastALimitChangesNothing(t *testing.T) {
 	c.take(1, "h/"+strings.Repeat("x", limits.KeyBytes-2))
 }
 
+func TestFurtherPlacesInAQueueKeepNobodyOut(t *testing.T) {
+	c := newCell(t)
+	c.take(1, "h/busy")
+	for range 1 + limits.QueueLength*limits.FurtherPlaces {
+		c.expect(wire.Code_QUEUED, acquire(2, "h/busy"))
+	}
+	c.expect(wire.Code_FULL, acquire(2, "h/busy"))
+	for session := range uint64(limits.QueueLength - 1) {
+		c.expect(wire.Code_QUEUED, acquire(3+session, "h/busy"))
+	}
+	c.expect(wire.Code_FULL, acquire(1000, "h/busy"))
+}
+
 func TestFullTablesRefuse(t *testing.T) {
 	c := newCell(t)
 	c.take(1, "h/busy")

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -53,7 +54,20 @@ func (s *State) recertify(c *session, prefixes []string) {
 	}
 }
 
-// confine does the same for one record, whoever holds or awaits it.
+// rereadPrefixes makes the first entry of 0.6.0 narrow every session, whose prefixes now cover less.
+func (s *State) rereadPrefixes() {
+	if s.saved.WholePrefixes || s.format < replica.Format060 {
+		return
+	}
+	s.saved.WholePrefixes = true
+	for _, id := range slices.Sorted(maps.Keys(s.sessions)) {
+		if c := s.sessions[id]; len(c.Controller.Prefixes) > 0 {
+			s.recertify(c, c.Controller.Prefixes)
+		}
+	}
+}
+
+// confine does what recertify does for one record, whoever holds or awaits it.
 func (s *State) confine(r *record) {
 	s.turnAway(r, false, func(w waiter) bool { return !s.mayHold(w.session, r) })
 	if r.held() && !s.mayHold(r.owner.session, r) {

@@ -106,6 +106,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	if command.UnmarshalVTUnsafe(encoded) != nil {
 		return nil
 	}
+	s.rereadPrefixes()
 	var answer []byte
 	if wantAnswer {
 		answer = make([]byte, 0, len(command.Operations)*usualResultBytes)

@@ -18,6 +18,7 @@ const (
 	BatchRecords   = 256
 	BatchBytes     = 4 << 20
 	QueueLength    = 256                  // Controllers waiting for one record.
+	FurtherPlaces  = 16                   // Each of them has room for so many more calls in the queue.
 	SessionNotices = 1024                 // Of ended leases and waits, that a cell keeps for any session.
 	BundleRecords  = 1024                 // Records of one home with the same bundle label.
 	CellSessions   = 8192                 // Sessions of one identity attached to one cell.
