@@ -1002,9 +1002,11 @@ type Controller struct {
 	// The address of that node, which still tells the controller from its namesakes once its site has been retired.
 	OwnAddress string `protobuf:"bytes,8,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
 	// As in OpenSessionRequest.
-	Declines      bool `protobuf:"varint,9,opt,name=declines,proto3" json:"declines,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Declines bool `protobuf:"varint,9,opt,name=declines,proto3" json:"declines,omitempty"`
+	// The topology gives the session's site another address, so `own_address` may be an alias such as the loopback's.
+	AddressUnlisted bool `protobuf:"varint,10,opt,name=address_unlisted,json=addressUnlisted,proto3" json:"address_unlisted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Controller) Reset() {
@@ -1096,6 +1098,13 @@ func (x *Controller) GetOwnAddress() string {
 func (x *Controller) GetDeclines() bool {
 	if x != nil {
 		return x.Declines
+	}
+	return false
+}
+
+func (x *Controller) GetAddressUnlisted() bool {
+	if x != nil {
+		return x.AddressUnlisted
 	}
 	return false
 }
@@ -5837,7 +5846,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"negotiable\x18\t \x01(\bR\n" +
 	"negotiableB\x13\n" +
-	"\x11_expected_version\"\xef\x01\n" +
+	"\x11_expected_version\"\x9a\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5849,7 +5858,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bown_site\x18\a \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\b \x01(\tR\n" +
 	"ownAddress\x12\x1a\n" +
-	"\bdeclines\x18\t \x01(\bR\bdeclines\"\xaa\x03\n" +
+	"\bdeclines\x18\t \x01(\bR\bdeclines\x12)\n" +
+	"\x10address_unlisted\x18\n" +
+	" \x01(\bR\x0faddressUnlisted\"\xaa\x03\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +

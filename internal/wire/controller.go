@@ -10,7 +10,11 @@ func (c *Controller) Origin() string { return c.GetName() + "@" + c.BaseSite() }
 
 // SharesAddress reports whether two sessions have the same own node. That outlasts its site: once "nyc" is retired, a new
 // process that still lists it first opens at "bos" and counts as bos's, but the session that it replaces is nyc's.
+// Two addresses that no topology has had tell nothing: every site has its 127.0.0.1.
 func (c *Controller) SharesAddress(other *Controller) bool {
+	if c.GetAddressUnlisted() && other.GetAddressUnlisted() {
+		return false
+	}
 	return c.GetOwnAddress() != "" && c.GetOwnAddress() == other.GetOwnAddress()
 }
 

@@ -117,7 +117,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		Declines: request.Declines,
 		OwnSite:  g.ownSite(request),
 	}
-	controller.OwnAddress = g.ownAddress(request, controller)
+	controller.OwnAddress, controller.AddressUnlisted = g.ownAddress(request, controller)
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
 	}
@@ -166,20 +166,20 @@ func (g *Server) ownSite(request *kestrelv1.OpenSessionRequest) string {
 }
 
 // ownAddress is that of the controller's own node. It is the topology's, unless the client names one that this does not have.
-func (g *Server) ownAddress(request *kestrelv1.OpenSessionRequest, controller *wire.Controller) string {
+func (g *Server) ownAddress(request *kestrelv1.OpenSessionRequest, controller *wire.Controller) (address string, unlisted bool) {
+	site, listed := g.config.Topology().Site(controller.BaseSite())
 	carried, resolved := request.Site != "", controller.OwnSite != "" || request.OwnSite == g.config.Site
 	if request.OwnAddress != "" && (carried || !resolved) {
-		return request.OwnAddress
+		return request.OwnAddress, listed && site.Addr != request.OwnAddress
 	}
-	site, _ := g.config.Topology().Site(controller.BaseSite())
-	return site.Addr
+	return site.Addr, false
 }
 
 // sameTerms reports whether an open session has the description with which it is opened again. The address does not count:
 // for a client that does not send it back, it changes with the topology.
 func sameTerms(open, again *wire.Controller) bool {
 	again = proto.CloneOf(again)
-	again.OwnAddress = open.OwnAddress
+	again.OwnAddress, again.AddressUnlisted = open.OwnAddress, open.AddressUnlisted
 	return proto.Equal(open, again)
 }
 
