@@ -39,7 +39,9 @@ We also weighed letting a second `format` found a cluster that is closed until i
 
 **What remains possible:** all the root's first voters have new disks and reach no other node, and each has `--new-cluster`, a copy of its folder from before `format` and before any site was added,
 or an image from before its first start. Their disks and messages then equal those of a first founding, so no protocol can refuse. The second cluster has another incarnation, and never mixes with the first (`second-founding-mixes-with-first`).
-A founder of the root that is formatted again in the moment in which the others agree can leave them with two incarnations. Nothing has served then, and all are formatted anew.
+A founder of the root that gets a new disk after some others have agreed, and before the root starts, stops the founding. Nothing has served then, and all must be formatted anew.
+We took that for a moment. An independent model-run test made it last, with a firewall between two founders, and met it in 3 of 8 random losses of a disk in the first 2.5 s (`fleet/reinstalled-founder-wedges-founding`).
+The logs now say what to do. To start by itself, a disk would have to give up its incarnation, which we did not model.
 
 ## The model
 

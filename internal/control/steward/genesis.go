@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,11 +103,19 @@ func (g *Genesis) Run(ctx context.Context, s *Steward, adopt func(incarnation ui
 // agreeOnRoot reports whether the node's incarnation is that of the disks which the root's founders have now.
 // Only the root's map shows that it never will be: what the node has heard may be from just after a disk was replaced.
 func (s *Steward) agreeOnRoot(ctx context.Context, founders []string, adopt func(uint64) bool) (named bool) {
+	since := time.Now()
 	s.canvass(ctx, group.Root, founders, func(disks []uint64) bool {
 		if s.Maps.Atlas().Root().GetIncarnation() != 0 {
 			return true
 		}
 		named = disks != nil && adopt(incarnationOf(disks))
+		if disks == nil {
+			since = time.Now()
+		} else if !named && time.Since(since) >= founderReminder {
+			since = time.Now()
+			s.Log.Error("a founder of the root has had a new disk since others agreed on its old one, so the root cannot start. " +
+				"If the cluster has never served, stop every node, empty every data directory, and format each again with --new-cluster")
+		}
 		return named
 	})
 	return named
