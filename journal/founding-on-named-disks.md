@@ -23,7 +23,7 @@ And a new cell was used [while one founder had never had it](bug-absent-founder-
 3. The root's leader asks each other group's founders, and commits their IDs once, as the group's *charter*. A disk founds only what names it, so a stale map is as good as a fresh one.
 4. A disk that may still found a group starts no empty replica of it, and the first election needs every founder. So nothing is saved before all have state.
 5. A later group may elect without one founder, and is repaired as any other, but its parent clears `Creating` only when all its desired voters can vote. We had expected to need a way to abandon
-   region quorums. Repair under `Creating` needs none. With a dead founder, a home could move in after 28 s.
+   region quorums. Repair under `Creating` needs none. With a dead founder, a home could move in after 28 s. A new region whose founders included a site without UDP served after 61 s (one run), probably since its quorum and then its cell each waited for a repair.
 
 Nodes compare incarnations only as they greet, so two that met before either had one could bridge two clusters. A node now cuts such connections as it gets its own.
 
