@@ -37,8 +37,9 @@ Other work filled the rest of the machine, and a calm node waited for a core fro
 | The ramp for reads; a dial in 4 s while starved | 140/142: 96. 67/156: 99. 0/1: **55** |
 | Loss counts as slowness | 0/49: 99. 0/0: **12**. 1/107: 98 |
 | The same, five in a row through the case's own build (`85ad7c2f`) | 0/38: 99. 52/161: 98. 20/125: 100. 1/54: 100. 70/141: 99 |
+| Five more in a row (`e9bc971e`) | 15/145: 100. 78/198: 99. 1/16: 90. 4/166: 97. 2/17: 99 |
 
-So the last three rows pass 9 runs of 11, with no eviction. The two that failed ran beside builds and other cases. They were climbing when they ended.
+So the last four rows pass 14 runs of 16, with no eviction. The two that failed ran beside builds and other cases. They were climbing when they ended.
 
 One rule taken out of the final build, one run each:
 
@@ -79,7 +80,7 @@ The voters' clocks decide this, since they stop while a voter is out of touch. T
 
 ## Not done
 
-- The decline is not proportional: 2 to 11% of writes are saved during the squeeze. The load and the router take 40% of what is left, and plain nodes alone would fill the rest.
+- The decline is not proportional: 2 to 13% of writes are saved during the squeeze. The load and the router take 40% of what is left, and plain nodes alone would fill the rest.
 - Search's gossip still samples its own timers. They show a flood in its own loop, which the gauge must not count.
 - Doubt still visits every lease, since the API gives each lease an event. Delivering them was under 1% of a profile of the recovery.
 - A client's read that has used half of its time still goes to a second node, and a late session still renews through a neighbour as well.
