@@ -80,3 +80,6 @@ Their disks and every message that they get are the same. The third promise dema
 
 Only something done at those machines tells the histories apart. So wiping is a numbered step of the plan, and the command ends by naming the sites that are still to be wiped: those that may have a replica and do not answer.
 A repeat drops each that has since answered without one. `cases/restore/retired-cell-starts-cut-off` does what the command says, and nothing is granted. Without the wipe, the retired cell granted fence 2 (one run each).
+
+The step was at first to empty the whole data folder. An independent test showed that three silent sites are often a majority of a region's quorum too, which that destroyed for good
+(`fleet/wipe-after-recovery-ends-region-quorum`). So `kestrel forget` renames only the retired cells' replicas, and both cases follow that step. The second no longer accepts a warning in its place.

@@ -726,7 +726,7 @@ type Intake struct {
 	Superseded []string `protobuf:"bytes,15,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	// The file may not list all the old cluster's homes, so the new one goes on refusing those that it does not know.
 	AwaitsMore bool `protobuf:"varint,16,opt,name=awaits_more,json=awaitsMore,proto3" json:"awaits_more,omitempty"`
-	// The silent sites that may still have a replica of a retired cell. Empty their data folders before they start again.
+	// The silent sites that may still have a replica of a retired cell. Run `kestrel forget` there before they start again.
 	SitesToWipe   []string `protobuf:"bytes,17,rep,name=sites_to_wipe,json=sitesToWipe,proto3" json:"sites_to_wipe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -99,7 +99,7 @@ func (c change) fill(ctx context.Context, file *backupfile.File, done string, be
 			homesNote("Served already, and left as they are now", earlier) + homesNote("Not in the backup, and opened empty", opened) +
 			homesNote("Left to another recovery, which has them too", intake.Superseded) +
 			homesNote("Closed until 'restore --home' fills them or 'admin open-home' gives up their records", intake.Closed) +
-			homesNote("Still to do: empty these silent sites' data folders before they start again, or they may serve a retired cell", intake.SitesToWipe)}, nil
+			homesNote("Still to do: run 'kestrel forget' with the recovered cells at these silent sites before they start again, or they may serve a retired cell", intake.SitesToWipe)}, nil
 	})
 }
 

@@ -134,7 +134,7 @@ func describePlan(cells []string, plan *kestrelv1.RecoveryPlan) string {
 		fmt.Fprintf(&text, `Silent sites: %s. If they can come back, bring them back instead: then nothing is lost.
 Otherwise, Kestrel cannot check these two steps:
   1. Stop them before you confirm. If they are only cut off, a cell may still be serving there.
-  2. Empty their data folders before they start again. Started while cut off, they would serve the old homes.
+  2. Run 'kestrel forget CELL...' at each before it starts again. Started while cut off, they would serve the old homes.
 `, strings.Join(plan.SilentSites, " "))
 	}
 	fmt.Fprintf(&text, "Nothing has changed. To go ahead, add: --confirm %s --save FILE", plan.Token)
