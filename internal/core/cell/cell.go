@@ -67,7 +67,7 @@ func (c *Cell) SetTime(now time.Duration) {
 	c.Replica.SetTime(now)
 	c.witness.setTime(now, now-c.dueAt, c.InTouch())
 	if c.register != nil {
-		c.register.SetTime(now, c.InTouch(), c.Commits())
+		c.register.SetTime(now, c.hearsMajority(), c.Commits())
 	}
 	c.dueAt = max(c.dueAt, now)
 }

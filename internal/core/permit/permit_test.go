@@ -46,7 +46,7 @@ func TestTimings(t *testing.T) {
 	require.Less(t, mostPatience, permitTime)
 	require.Less(t, (repeats-1)*noticeGap, mostHold, "all repeats of a withdrawal are in time")
 	require.Greater(t, warnAhead, period+noticeGap, "a dark region's standbys are missed before its owners are ended")
-	require.Greater(t, blockedFor, 7*period+2*roundTrip, "a guest is kept until its session has moved")
+	require.Greater(t, blockedFor-ttl, 7*period+2*roundTrip, "a guest is kept until its session has moved")
 	require.Less(t, replaceAfter, deafAfter)
 	require.Less(t, gather, noticeGap)
 }

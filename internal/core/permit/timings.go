@@ -35,8 +35,9 @@ const (
 	deafAfter        = 4 * time.Second
 	// A sponsor that is silent for replaceAfter, while two others answer, is replaced. It is then probed as often.
 	replaceAfter = 2 * time.Second
-	// A sponsor takes renewals which say that their writes are blocked for blockedFor. That is enough to move to another node.
-	blockedFor = 2 * time.Second
+	// A session which says that its writes are blocked keeps its supports for blockedFor, or for its TTL. That is enough
+	// to move to another node, and the client libraries count on no more.
+	blockedFor = 3500 * time.Millisecond
 	// After a gap between confirmations, a node asks for patienceFactor times its excess, up to mostPatience. It does so for permitTime.
 	mostPatience = 6 * time.Second
 
