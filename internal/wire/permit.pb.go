@@ -344,10 +344,13 @@ func (x *Withdrawal) GetBlocked() bool {
 type Touch_Session struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	// For how long from now the node may let its controller believe.
+	// For how long from its sending the node may let its controller believe.
 	LastsMs uint32 `protobuf:"varint,2,opt,name=lasts_ms,json=lastsMs,proto3" json:"lasts_ms,omitempty"`
 	// Three supports or none. Zero stands for one that never answers and is never withdrawn.
-	Supports      []uint64 `protobuf:"fixed64,3,rep,packed,name=supports,proto3" json:"supports,omitempty"`
+	Supports []uint64 `protobuf:"fixed64,3,rep,packed,name=supports,proto3" json:"supports,omitempty"`
+	// The log index of the session's last touch that was answered, or zero, and how long before this one that was sent.
+	After         uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	AfterMs       uint32 `protobuf:"varint,5,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,17 +406,33 @@ func (x *Touch_Session) GetSupports() []uint64 {
 	return nil
 }
 
+func (x *Touch_Session) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Touch_Session) GetAfterMs() uint32 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
 var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\x9c\x01\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\xce\x01\n" +
 	"\x05Touch\x127\n" +
-	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x1aZ\n" +
+	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x1a\x8b\x01\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +
-	"\bsupports\x18\x03 \x03(\x06R\bsupports\"u\n" +
+	"\bsupports\x18\x03 \x03(\x06R\bsupports\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x19\n" +
+	"\bafter_ms\x18\x05 \x01(\rR\aafterMs\"u\n" +
 	"\aTouched\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +

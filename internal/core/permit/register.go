@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,9 +22,16 @@ type Register struct {
 	now   time.Duration
 	// outOfTouchAt is when the replica last heard no majority.
 	outOfTouchAt time.Duration
+	// saves has, oldest first, when the recent entries with touches were applied.
+	saves []save
 	// served adds up the time for which the cell has been serving.
 	served  time.Duration
 	serving bool
+}
+
+type save struct {
+	index uint64
+	at    time.Duration
 }
 
 type entry struct {
@@ -195,19 +203,38 @@ func (e *entry) expect(dueAt time.Duration) {
 // Touch takes a touch as it is applied.
 func (r *Register) Touch(session lease.Session, touch *wire.Touch_Session) {
 	e := r.update(session)
-	lasts := milliseconds(touch.LastsMs)
-	permit := saved{ends: r.now + withDrift(lasts)}
+	delay := r.now - r.sentBy(session.Touched, touch)
+	lasts := milliseconds(touch.LastsMs) - delay
+	permit := saved{ends: r.now - delay + withDrift(milliseconds(touch.LastsMs))}
 	if len(touch.Supports) == sponsorCount {
 		permit.names = slices.Clone(touch.Supports)
 	}
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
 	e.add(permit)
 	// One with little left is from a node that hears no answer, or for a controller whose writes fail. It buys no more waiting.
-	if lasts >= trialTime {
+	if lasts >= trialTime-period {
 		e.notices = slices.DeleteFunc(e.notices, func(n notice) bool { return !n.withdrawn && !n.blocked || r.now-n.until > 2*Longest })
 		e.expect(min(r.now+intervalFor(e.ttl), permit.ends-settleTime))
 		e.provenUntil = r.now + lasts - trialTime
 	}
+}
+
+// sentBy is a time by which the touch at a log index had left its node, so that a delay on the way buys it no time.
+// If the one before it was saved at 0 s and sent 3 s earlier, that is 3.1 s, even if this one comes at 8 s.
+func (r *Register) sentBy(index uint64, touch *wire.Touch_Session) time.Duration {
+	for len(r.saves) > 0 && r.now-r.saves[0].at > 2*Longest {
+		r.saves = r.saves[1:]
+	}
+	if n := len(r.saves); n > 0 && r.saves[n-1].at == r.now {
+		r.saves[n-1].index = index
+	} else {
+		r.saves = append(r.saves, save{index, r.now})
+	}
+	i, _ := slices.BinarySearchFunc(r.saves, touch.After, func(s save, index uint64) int { return cmp.Compare(s.index, index) })
+	if touch.After == 0 || i == len(r.saves) {
+		return r.now
+	}
+	return min(r.now, r.saves[i].at+withDrift(milliseconds(touch.AfterMs)))
 }
 
 // add keeps a permit, in place of any that ends whenever this one does.

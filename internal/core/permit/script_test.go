@@ -313,6 +313,7 @@ func (s *stage) save(touch *wire.Touch_Session) *wire.Touched {
 		s.namesNoSupport = none
 		s.tell("the cell saves a permit for %.1f s that names %d supports", milliseconds(touch.LastsMs).Seconds(), len(touch.Supports))
 	}
+	s.session.Touched = s.index
 	s.register.Touch(s.session, touch)
 	answer.Attachments[0] = s.session.Attachment
 	return answer

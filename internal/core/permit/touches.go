@@ -35,6 +35,9 @@ type link struct {
 	provenAt time.Duration
 	// The last touch left at sentAt. The cell last answered one at answeredAt, which is Never until then.
 	sentAt, answeredAt time.Duration
+	// That one had left at answeredSentAt, and was saved at a log index.
+	answeredSentAt time.Duration
+	answeredIndex  uint64
 	// pause is how long to leave after a touch. It grows while they bring no permit.
 	pause time.Duration
 
@@ -152,6 +155,10 @@ func (h *Holder) ask(now time.Duration, l *link, wish held) *wire.Touch_Session 
 	l.asked = wish
 	l.sentAt = now
 	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds())}
+	if age := now - l.answeredSentAt + time.Millisecond; l.answeredIndex != 0 && age < 2*Longest {
+		asked.After = l.answeredIndex
+		asked.AfterMs = uint32(age.Milliseconds())
+	}
 	if wish.panel != nil {
 		asked.Supports = slices.Clone(wish.names[:])
 	} else {
@@ -176,6 +183,8 @@ func (h *Holder) Touched(now time.Duration, id group.ID, answer *wire.Touched) {
 			continue
 		}
 		l.answeredAt = now
+		l.answeredSentAt = l.sentAt
+		l.answeredIndex = answer.Index
 		if answer.Index <= l.attachment && answer.Attachments[i] != l.attachment {
 			// The attach has overtaken the touch.
 			l.pause = 0
