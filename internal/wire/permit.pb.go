@@ -156,7 +156,10 @@ type SponsorMessage struct {
 	Blocks     []uint64 `protobuf:"varint,7,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
 	BlockCells []uint64 `protobuf:"varint,8,rep,packed,name=block_cells,json=blockCells,proto3" json:"block_cells,omitempty"`
 	// Sessions that the node has let go, of which no cell need be told.
-	Closed        []uint64 `protobuf:"fixed64,9,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	Closed []uint64 `protobuf:"fixed64,9,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	// It rises with each sending, and the answer repeats it. A padded message gets a padded answer.
+	Number        uint64 `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
+	Padding       []byte `protobuf:"bytes,12,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,20 @@ func (x *SponsorMessage) GetClosed() []uint64 {
 	return nil
 }
 
+func (x *SponsorMessage) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SponsorMessage) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // Withdrawal goes from a sponsor to a cell's voters. Its lists run in parallel.
 type Withdrawal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -349,8 +366,10 @@ type Touch_Session struct {
 	// Three supports or none. Zero stands for one that never answers and is never withdrawn.
 	Supports []uint64 `protobuf:"fixed64,3,rep,packed,name=supports,proto3" json:"supports,omitempty"`
 	// The log index of the session's last touch that was answered, or zero, and how long before this one that was sent.
-	After         uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
-	AfterMs       uint32 `protobuf:"varint,5,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	After   uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	AfterMs uint32 `protobuf:"varint,5,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	// The node's links drop large packets.
+	Narrow        bool `protobuf:"varint,6,opt,name=narrow,proto3" json:"narrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,24 +439,32 @@ func (x *Touch_Session) GetAfterMs() uint32 {
 	return 0
 }
 
+func (x *Touch_Session) GetNarrow() bool {
+	if x != nil {
+		return x.Narrow
+	}
+	return false
+}
+
 var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\xce\x01\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\xe6\x01\n" +
 	"\x05Touch\x127\n" +
-	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x1a\x8b\x01\n" +
+	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x1a\xa3\x01\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +
 	"\bsupports\x18\x03 \x03(\x06R\bsupports\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x19\n" +
-	"\bafter_ms\x18\x05 \x01(\rR\aafterMs\"u\n" +
+	"\bafter_ms\x18\x05 \x01(\rR\aafterMs\x12\x16\n" +
+	"\x06narrow\x18\x06 \x01(\bR\x06narrow\"u\n" +
 	"\aTouched\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x03 \x03(\x04R\x06newest\x12\x1a\n" +
-	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\"\xa3\x02\n" +
+	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\"\xd5\x02\n" +
 	"\x0eSponsorMessage\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
@@ -451,7 +478,9 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\x06blocks\x18\a \x03(\x04R\x06blocks\x12\x1f\n" +
 	"\vblock_cells\x18\b \x03(\x04R\n" +
 	"blockCells\x12\x16\n" +
-	"\x06closed\x18\t \x03(\x06R\x06closed\"\x91\x01\n" +
+	"\x06closed\x18\t \x03(\x06R\x06closed\x12\x16\n" +
+	"\x06number\x18\v \x01(\x04R\x06number\x12\x18\n" +
+	"\apadding\x18\f \x01(\fR\apadding\"\x91\x01\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1a\n" +

@@ -293,7 +293,7 @@ func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
 		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.stands(session, fit) {
 			distance := c.Geography.RoundTrip(here, c.Geography.RegionOf(session.Site))
 			tier := uint32(distance / tierWidth)
-			if c.witness.excused(session.ID) || cutSites[session.Site] {
+			if c.comesLast(session.ID) || cutSites[session.Site] {
 				tier += slowTiers
 			}
 			candidates = append(candidates, candidate{session, tier})

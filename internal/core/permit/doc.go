@@ -19,6 +19,9 @@
 // restarts withdraws nothing, a voter that has been out of touch ignores withdrawals, and a replica that starts
 // assumes a new permit that names none. A home that moves takes along the time that its sessions have left.
 //
+// A session inherits nothing while two sponsors miss it, or its touches are late. It inherits last while its node's
+// links drop large packets. Its node lets its supports lapse if it is deaf, or if the controller's writes are blocked.
+//
 // # Why belief ends first
 //
 // A node counts a permit from the touch's sending, and a replica from a time by which that is sure to have been. Any two of three supports share

@@ -16,19 +16,21 @@ type lane struct {
 	askedAt, heardAt, probedAt time.Duration
 	// cells are those whose permits may name its supports.
 	cells cellSet
+	width width
 	used  bool
 }
 
 func (l *lane) site() string { return l.candidates[l.at] }
 
 // heard takes any answer. One from the first candidate brings the lane back to it, so that all nodes come to agree.
-func (h *Holder) heard(now time.Duration, l *lane, from string) {
+func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.SponsorMessage) {
 	if from == l.candidates[0] && l.at > 0 {
 		h.replace(l, 0)
 	}
 	if from == l.site() {
 		l.askedAt = Never
 		l.heardAt = now
+		l.width.take(now, answer)
 	}
 }
 
@@ -45,6 +47,7 @@ func (h *Holder) replace(l *lane, with int) {
 		h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: &wire.SponsorMessage{Closed: some}})
 	}
 	l.at = with
+	l.width = width{}
 	l.askedAt = Never
 }
 
@@ -170,7 +173,11 @@ func (h *Holder) sendRenewals(now time.Duration) {
 		}
 		for some := range slices.Chunk(due, sessionsPerDatagram) {
 			l.askedAt = min(l.askedAt, now)
-			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: encodeRenewals(now, some, l.cells)})
+			message := encodeRenewals(now, some, l.cells)
+			h.sent++
+			message.Number = h.sent
+			l.width.pad(now, message)
+			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: message})
 		}
 	}
 	for _, s := range h.sessions {

@@ -65,7 +65,7 @@ func TestNoFaultsMakeTwoBelievers(t *testing.T) {
 			commands := [][]string{
 				{"cut", place(), place()}, {"delay", place(), place(), span()}, {"heal"}, {"pause", pick("a", "b", "c"), span()},
 				{"restart", pick("a", "b", "c", "cell")}, {"controller", pick("renews", "renews", "hangs", "blocked")},
-				{"cell", pick("serves", "serves", "leaderless", "isolated")}, {"overflow", pick("a", "b")},
+				{"cell", pick("serves", "serves", "leaderless", "isolated")}, {"overflow", pick("a", "b")}, {"narrow"},
 			}
 			s.play(commands[random.IntN(len(commands))])
 			s.play([]string{"run", span()})

@@ -47,8 +47,8 @@ type entry struct {
 	// The next touch is due at dueAt, when the cell had served for servedWhenDue. That is Never until then.
 	dueAt, servedWhenDue time.Duration
 	// provenUntil is when the session's touches stop showing that it could act on a grant.
-	provenUntil time.Duration
-	dropped     bool
+	provenUntil     time.Duration
+	narrow, dropped bool
 }
 
 // saved is a permit as a cell knows it.
@@ -211,6 +211,7 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch_Session) {
 	}
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
 	e.add(permit)
+	e.narrow = touch.Narrow
 	// One with little left is from a node that hears no answer, or for a controller whose writes fail. It buys no more waiting.
 	if lasts >= trialTime-period {
 		e.notices = slices.DeleteFunc(e.notices, func(n notice) bool { return !n.withdrawn && !n.blocked || r.now-n.until > 2*Longest })
@@ -353,6 +354,12 @@ func (r *Register) Standing(session lease.SessionID) Standing {
 		return Fit
 	}
 	return Steady
+}
+
+// Narrow reports whether the session's node has said that its links drop large packets.
+func (r *Register) Narrow(session lease.SessionID) bool {
+	e := r.entries[session]
+	return e != nil && e.narrow
 }
 
 // Blocked reports whether two sponsors hear the session say that its writes are blocked.

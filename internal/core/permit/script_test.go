@@ -35,6 +35,7 @@ var rewrite = flag.Bool("rewrite", false, "replace the scripts' expected output;
 //	overflow SPONSOR        its socket drops everything until the next heal
 //	restart SPONSOR|cell
 //	cell STATE              serves, leaderless or isolated
+//	narrow                  the node's link drops large datagrams until the next heal
 //	count                   prints the messages since the last count
 func TestScripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -77,6 +78,7 @@ type stage struct {
 	// delays has the links that are not as usual. A cut one's is Never.
 	delays             map[[2]string]time.Duration
 	datagrams, touches int
+	narrow, toldNarrow bool
 
 	holder                  *Holder
 	controller              string
@@ -137,7 +139,10 @@ func (s *stage) play(words []string) {
 				s.delays[[2]string{from, to}] = delay
 			}
 		}
+	case "narrow":
+		s.narrow = true
 	case "heal":
+		s.narrow = false
 		clear(s.delays)
 		for _, sponsor := range s.sponsors {
 			sponsor.overflows = false
@@ -162,6 +167,7 @@ func (s *stage) start(ttl time.Duration) {
 	s.controller, s.cellState, s.sent, s.index = "renews", "serves", nil, 1
 	s.ended, s.namesNoSupport, s.standing = false, false, Fit
 	s.believes, s.believesUntil = true, ttl
+	s.narrow, s.toldNarrow = false, false
 	for _, name := range []string{"a", "b", "c", "a2", "b2", "c2"} {
 		s.restart(name)
 	}
@@ -263,6 +269,9 @@ func (s *stage) ToVoter(string, *wire.Envelope)     { require.Fail(s.t, "only sp
 
 func (s *stage) ToNode(site string, message *wire.RenewalMessage) {
 	s.datagrams++
+	if s.narrow && message.SizeVT() > 1000 {
+		return
+	}
 	renewals := proto.CloneOf(message.Sponsor)
 	s.send("node", site, func() {
 		if to := s.sponsors[site]; to.overflows {
@@ -312,6 +321,10 @@ func (s *stage) save(touch *wire.Touch_Session) *wire.Touched {
 	if none := len(touch.Supports) == 0; none != s.namesNoSupport {
 		s.namesNoSupport = none
 		s.tell("the cell saves a permit for %.1f s that names %d supports", milliseconds(touch.LastsMs).Seconds(), len(touch.Supports))
+	}
+	if touch.Narrow != s.toldNarrow {
+		s.toldNarrow = touch.Narrow
+		s.tell("the cell hears that the link is %s", map[bool]string{true: "narrow", false: "wide"}[touch.Narrow])
 	}
 	s.session.Touched = s.index
 	s.register.Touch(s.session, touch)

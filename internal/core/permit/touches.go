@@ -27,6 +27,8 @@ type link struct {
 	session     *session
 	cell        *cell
 	holds, gone bool
+	// toldNarrow is what its last touch said of the node's links.
+	toldNarrow bool
 	// panel has the sponsors that its next permit should name, or is nil if the cell's regions are not known.
 	panel *panel
 	// permit is the one that confirms renewals, and asked the one whose touch is under way.
@@ -109,7 +111,7 @@ func (l *link) wish(now time.Duration) (held, bool) {
 }
 
 // gain is how much a touch would be worth now, in intervals. It is due at one.
-func (l *link) gain(now time.Duration) (held, float64) {
+func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 	s := l.session
 	if now < l.sentAt+l.pause || now-s.newest().at > touchGap {
 		return held{}, 0
@@ -120,7 +122,7 @@ func (l *link) gain(now time.Duration) (held, float64) {
 		return wish, 0
 	case !l.permit.exists():
 		return wish, 1
-	case wish.names != l.permit.names && now-l.sentAt >= touchGap && wish.ends > now+s.ttl:
+	case (wish.names != l.permit.names || narrow != l.toldNarrow) && now-l.sentAt >= touchGap && wish.ends > now+s.ttl:
 		return wish, 1
 	}
 	// Renewals come a little early or late, and the touch should not slip to the next for that.
@@ -129,9 +131,10 @@ func (l *link) gain(now time.Duration) (held, float64) {
 
 // sendTouches touches each cell where some link is due, and takes along those that are halfway.
 func (h *Holder) sendTouches(now time.Duration) {
+	narrow := h.narrow()
 	for _, c := range h.cells {
 		due := c.pending == nil && slices.ContainsFunc(c.links, func(l *link) bool {
-			_, gain := l.gain(now)
+			_, gain := l.gain(now, narrow)
 			return gain >= 1
 		})
 		if !due {
@@ -139,7 +142,7 @@ func (h *Holder) sendTouches(now time.Duration) {
 		}
 		touch := &wire.Touch{}
 		for _, l := range c.links {
-			if wish, gain := l.gain(now); gain >= 0.5 && len(c.pending) < sessionsPerTouch {
+			if wish, gain := l.gain(now, narrow); gain >= 0.5 && len(c.pending) < sessionsPerTouch {
 				c.pending = append(c.pending, l)
 				touch.Sessions = append(touch.Sessions, h.ask(now, l, wish))
 			}
@@ -154,7 +157,8 @@ func (h *Holder) ask(now time.Duration, l *link, wish held) *wire.Touch_Session 
 	assert(withDrift(lasts) <= Longest, "no permit outlasts what a starting replica assumes")
 	l.asked = wish
 	l.sentAt = now
-	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds())}
+	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow()}
+	l.toldNarrow = asked.Narrow
 	if age := now - l.answeredSentAt + time.Millisecond; l.answeredIndex != 0 && age < 2*Longest {
 		asked.After = l.answeredIndex
 		asked.AfterMs = uint32(age.Milliseconds())
