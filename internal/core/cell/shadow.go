@@ -44,7 +44,7 @@ type suspect struct {
 	since time.Duration
 	// Each way would let an heir act at a time, or zero.
 	byPermits, byRelays time.Duration
-	withdrawn           bool
+	withdrawn, agreed   bool
 }
 
 func (c *Cell) suspect(id lease.SessionID) *suspect {
@@ -91,14 +91,17 @@ func (c *Cell) compare(verdicts []permit.Verdict) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.suspects)) {
 		s := c.suspects[id]
+		if s.byPermits != 0 && s.byRelays != 0 && !s.agreed {
+			s.agreed = true
+			c.comparisons = append(c.comparisons, Comparison{Agreed, s.byPermits - s.byRelays})
+		}
 		if c.now-s.since < shadowPatience {
 			continue
 		}
 		delete(c.suspects, id)
 		session, _ := c.state.Session(id)
 		switch {
-		case s.byPermits != 0 && s.byRelays != 0:
-			c.comparisons = append(c.comparisons, Comparison{Agreed, s.byPermits - s.byRelays})
+		case s.agreed:
 		case s.byRelays != 0:
 			c.comparisons = append(c.comparisons, Comparison{Outcome: OnlyRelays})
 		case session.Attachment != s.Attachment:
