@@ -1,3 +1,103 @@
 # Permits and sponsors
 
-Package `permit` is to replace the relays of package `liveness`. Its doc has the contract. `KESTREL_PERMITS=shadow` runs it beside the relays, and `obeyed` alone.
+Package `permit` is to replace the relays of package `liveness`. Its doc has the contract, `timings.go` its 15 durations, and `testdata/` what it does in each fault.
+It is built, and off by default: `KESTREL_PERMITS=shadow` runs it beside the relays, and `obeyed` alone. [What is left](#what-is-left) is at the end.
+
+## The problem
+
+A renewal and its answer pass eight hops through relays, and silence at any looks like the owner's death. Each voter times each session again, and three layers guess whether writes pass.
+The excuses for all that took 20 judges of silence and over 200 durations. [Stripping the relays](one-relay.md) of their remedies ended their feedback, but not their false silences.
+
+## Where the parts are
+
+| Part | Code |
+|---|---|
+| Node: touches, lanes to sponsors, confirmations | `permit.Holder`; run by `host/permits.go` and `sim/permits.go`. It gives the gateway the same `Confirmation` as relays do, so clients are unchanged |
+| Sponsor | `permit.Sponsor`; `socket.Backlog` says whether its input is unread or was dropped |
+| Cell | `permit.Register`; `cell/permits.go` proposes; `lease/touch.go` is the log's part |
+| Shadow | `cell/shadow.go`, `host/shadow.go`; the metrics are `kestrel_permit_*` |
+| Checks | `models/permit.pml`; `TestScripts`; `TestNoFaultsMakeTwoBelievers`; `TestSeedsWithPermits`; `go test ./internal/lab/sim -permits` for all scripts |
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where are the sponsors? | One in each of the **cell's** regions. A split that parts an owner from the majority then leaves two with that majority, for far cells too | The three of the owner's home cell: 30 datagrams a site always, where we send 50 when scattered. But a far cell across a split would wait 10 s, not 1.9 |
+| Who are they? | A draw among the region's sites, the same for 20 sites in a row. Supports belong to the session, so a guest's node keeps them alive | Supports for each node: a hung node's sessions would race their own withdrawal |
+| How does a deaf region fail over in 7 s? | The permit stays 10 s. A node that loses its sponsors gets a **trial** of 4 s, and a full permit only once that is answered. After 4 s unanswered it lets its supports lapse | A permit of 6.5 s for short TTLs. By arithmetic it needs a touch every 2 s, and rides out only 2.8 s without a leader, where this rides out 5.3 |
+| 10 s and 3 s | One more touch can arrive after a fault, so the bound is their sum: 13.3 s with drift | 11 s and 4 s, which is 15.3 |
+| Is a touch's delay counted? | It names the one before, and the cell dates it from that. `long-delay-keeps-leases` went from 17.0 to 12.0 s | A running estimate of the node's clock, whose errors would add up |
+| A replica restarts | It assumes 11.3 s. Any other voter proposes the expiry 1 s after its own dates allow: 11.4 s in all, where the leader restarted 5 s into a TTL of 10 s | Warnings that outlive restarts, as the relays have |
+| A home moves | It takes along what its sessions have left, in the field that carried their silence | A new 11.3 s, which took a dead owner past 15 s in the simulator |
+| The backbone was down | A voter ignores withdrawals until it has heard a majority for a TTL | Asking the sponsor, which may hear nobody in a healthy fleet. At first the test was `InTouch`, which one slow disk made false: 16.7 s, and now 14.2 |
+| A whole machine stalls | A sponsor adds its own lateness to every silence | Only the test for unread input: the senders stall too, and the socket is empty |
+| Blocked writes | The sponsor ends the support 3.5 s after the last good renewal, from whichever node, and warns after 0.6 s. Released clients count on that | A timer at the node, which each move restarted: 43 s in `cut-waiters-fail-one-by-one`, and now 15 to 17 |
+| Heirs | Sponsors warn 0.4 s before they withdraw. Two warnings, or a touch that is 3 s overdue, bar a session. A padded renewal every 3 s finds narrow links, whose sessions come last | Asking the voters, as `hearsay.go` does |
+| A silent sponsor | It is replaced after 2 s if two others answer, and told to keep quiet | If one other answers: a deaf node then dismissed the sponsors that should have ended it, and took 10 s |
+
+## Messages
+
+`go run ./experiments/permits`: the real cores on a virtual clock, five regions of 200 sites, one run each. A tidy controller holds leases in one cell and stands by in half of another region's.
+A scattered one holds them in every cell of three regions. Relays are without their remedies. Processor time is that of the cores and codecs alone, on a busy machine, and varies twofold.
+Touches and their answers count, but not their replication, nor the relays' probes of leaders.
+
+TABLE
+
+**Permits send up to 3.7 times the messages, and win all the same.** The busiest node has a fifth to three quarters of a relay's messages, and controllers add none. A relay needs up to 29% of a core, and no node here over 2%.
+With ten controllers they send fewer bytes. When every message is 400 ms late they send 1.00 times the calm's, and relays up to 1.11.
+Their weak point is the touches of a scattered fleet with small cells: 80 of its 130 messages. Joining the touches of idle links at a sponsor would cure that, and has not been needed yet.
+
+## On real processes
+
+One run each, on two cores of a busy machine. Write gaps at p99, with the drills' default sizes.
+
+| Drill | Relays | Permits |
+|---|---|---|
+| `region-dark` | 1.77 s | 1.80 s |
+| The same with 5 regions, ten controllers a site, half scattered | 1.82 s | 1.86 s |
+| `backbone-split`; `region-cut` | 1.92 s; 1.83 s | 1.94 s; 2.01 s |
+| `region-deaf` | 6.70 s | 6.43 s |
+| `heirs-die` | 3.63 s | 3.6 to 4.6 s in four runs, and **10.5 s** in one |
+| `pause-leader` | No doubt | **334 doubts**, one controller's: its guest's node must first get a permit from the new leader |
+| `home-moves`; `clocks-apart` | | **6.2 s; 7.6 s**: the fault comes within 11 s of a move or of all nodes' restart |
+
+An earlier build passed all 22 drills that we tried with permits obeyed, with no violation and no false failover.
+
+SHADOW
+
+`squeeze`, one run each, with the other cures of overload in place. Before those, all three modes collapsed or failed to set up, and none evicted anyone.
+
+| Mode | Writes saved in the squeeze; after it | Evictions | Withdrawals | Judgements put off for unread input | Permits without supports |
+|---|---|---|---|---|---|
+| Relays | 3%; 99% | 0 | | | |
+| Shadow | 5%; 100% | 0, and permits would have made none | 5 | 529 | 453 |
+| Obeyed | 10%; 98% | 0 | 3 | 317 | 488 |
+
+In all three, nearly every lease was in doubt during the squeeze. The reference drill has not been run with permits.
+
+## What is left
+
+CASES
+
+Then, before the default changes:
+
+1. Run the reference in the shadow. Stop if `kestrel_permit_shadow_total` has any `only_withdrawn` or `only_ran_out`.
+2. A node's clock now bears on one believer: a permit that names no supports is believed on that clock alone. It counts a suspend, but not a virtual machine that is frozen with its clocks. Say so in `docs/promises.md`.
+3. A forced revoke that its owner does not hear of is believed for up to 11 s, not a TTL. `backup.goneAfter` and `gateway.readAfter` should be derived from `permit.Longest`.
+4. A missed push is now noticed at the next touch, not the next renewal. If that shows, let the leader tell the heir's node on its stream.
+5. `go test ./internal/lab/sim -permits` fails about 20 scripts. Those that we read assert the relays' own rules or times: waits of moves and swaps for silent owners, slow standbys coming last, counts of log entries,
+   and an owner that reaches the leader only through a proxy, which now keeps its lease. `sim/health.go` must learn that a stream which stands still costs a lease.
+
+To delete with the switch:
+
+| Where | What |
+|---|---|
+| `core/liveness` | All of it, into `experiments/`, with the relays' half of `lab/renewalsim`. Placement, search's shards, `gateway/plans.go` and two drills keep off the sites in `relays.Layout` |
+| `core/cell` | `hearsay.go`, `witness.go`, `shadow.go`; `timeSilences` and what it calls; `silenceCase`, keeps and lapses in `warden.go`. `permit.Mode` |
+| `core/lease` | Nothing that an old log needs. `lapse.go`'s dates, and the branch of `silentClaimants` for `Unheard` |
+| `core/replica` | `Vouching`, barriers in the log, `Shifted`, and the waits of swaps and moves for `ExpiryNear` |
+| `node/host` | `relay.go`, `shadow.go`'s outcomes, and the relays' half of `renewals.go` |
+| `node/gateway` | `paths.go`, which should keep the home cell's sponsors instead, so that a first session needs no trial. `reach.go`, which under permits only probes, and tells clients `Blocked` |
+| `core/stream` | `way.go`, `traffic.go` |
+| Clients | `unsaved.go`, and the parts of `scout.go` and `neighbour.go` that follow `Blocked`. `stall.go` and `stall.py` stay until a client has a sign of life on its data connection |
+| Others | `proto/wire/liveness.proto` but for `Confirmation`; `models/expiry.pml`, `voters.pml`; the drill `relays-die`; `slow-collector-stops-region`, which should slow a sponsor |

@@ -33,6 +33,22 @@ func TestAPermitThatTheCellCutsShortIsCaught(t *testing.T) {
 	require.True(t, caught.Load())
 }
 
+// Followers that are at rest do not hear each other. When their leader's region goes dark they are out of touch for
+// a moment, which must not pass for an outage of the backbone.
+func TestALeadersDarkRegionFailsOverQuicklyAtAnyMoment(t *testing.T) {
+	for seed := range uint64(40) {
+		fleet := plainShape()
+		fleet.regions, fleet.sitesPerRegion, fleet.obeysPermits = 3, 2, true
+		scriptIn(t, fleet, seed, func(s scene) {
+			s.owner("A2", 0)
+			waiter := s.waiter("B2")
+			s.runFor(s.between(6*time.Second, 9*time.Second))
+			s.network.split(s.region(0), s.except(s.region(0)...))
+			s.await(3*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
+		})
+	}
+}
+
 // The owner is in region B. The cell has a voter in each of A, B and C, and two more in A and B.
 func TestFailoversWithPermits(t *testing.T) {
 	const quick, ttl = 2100 * time.Millisecond, limits.DefaultTTL
