@@ -41,7 +41,24 @@ The excuses for all that took 20 judges of silence and over 200 durations. [Stri
 A scattered one holds them in every cell of three regions. Relays are without their remedies. Processor time is that of the cores and codecs alone, on a busy machine, and varies twofold.
 Touches and their answers count, but not their replication, nor the relays' probes of leaders.
 
-TABLE
+| Fleet | Sites a cell | Controllers | Design | Messages a site | kB a site | Busiest node's messages | Its share of a core | All nodes' cores |
+|---|---|---|---|---|---|---|---|---|
+| Tidy | 20 | 1 | Relays | 16 | 2.6 | 1188 | 3.8% | 0.74 |
+| Tidy | 20 | 1 | Permits | 34 | 3.5 | 514 | 1.0% | 0.33 |
+| Tidy | 20 | 10 | Relays | 28 | 15.6 | 2647 | 17.5% | 3.65 |
+| Tidy | 20 | 10 | Permits | 34 | 9.0 | 514 | 1.5% | 1.72 |
+| Tidy | 5 | 1 | Relays | 31 | 4.8 | 1669 | 4.9% | 1.37 |
+| Tidy | 5 | 1 | Permits | 44 | 4.7 | 514 | 0.6% | 0.24 |
+| Tidy | 5 | 10 | Relays | 46 | 24.9 | 2460 | 14.8% | 3.20 |
+| Tidy | 5 | 10 | Permits | 44 | 12.3 | 514 | 0.9% | 0.81 |
+| Scattered | 20 | 1 | Relays | 19 | 4.0 | 1187 | 1.7% | 0.45 |
+| Scattered | 20 | 1 | Permits | 70 | 7.3 | 869 | 0.6% | 0.34 |
+| Scattered | 20 | 10 | Relays | 35 | 26.9 | 2648 | 22.5% | 4.43 |
+| Scattered | 20 | 10 | Permits | 70 | 19.2 | 869 | 1.5% | 1.37 |
+| Scattered | 5 | 1 | Relays | 43 | 9.8 | 1669 | 3.0% | 1.53 |
+| Scattered | 5 | 1 | Permits | 130 | 13.8 | 929 | 1.5% | 0.97 |
+| Scattered | 5 | 10 | Relays | 80 | 67.9 | 3242 | 29.3% | 14.02 |
+| Scattered | 5 | 10 | Permits | 130 | 38.4 | 929 | 1.4% | 4.95 |
 
 **Permits send up to 3.7 times the messages, and win all the same.** The busiest node has a fifth to three quarters of a relay's messages, and controllers add none. A relay needs up to 29% of a core, and no node here over 2%.
 With ten controllers they send fewer bytes. When every message is 400 ms late they send 1.00 times the calm's, and relays up to 1.11.
@@ -53,7 +70,7 @@ One run each, on two cores of a busy machine. Write gaps at p99, with the drills
 
 | Drill | Relays | Permits |
 |---|---|---|
-| `region-dark` | 1.77 s | 1.80 s |
+| `region-dark` | 1.77 s | 1.80 s, and see below |
 | The same with 5 regions, ten controllers a site, half scattered | 1.82 s | 1.86 s |
 | `backbone-split`; `region-cut` | 1.92 s; 1.83 s | 1.94 s; 2.01 s |
 | `region-deaf` | 6.70 s | 6.43 s |
@@ -63,7 +80,20 @@ One run each, on two cores of a busy machine. Write gaps at p99, with the drills
 
 An earlier build passed all 22 drills that we tried with permits obeyed, with no violation and no false failover.
 
-SHADOW
+Later, `region-dark` took 8.5 s in 6 runs of 12, which also explains that 10.5 s. Followers at rest do not hear each other, so when their leader's region goes dark they are out of touch for a moment,
+and they then ignored the withdrawals. It now takes 1.2 s of that. Eighteen runs, three at a time beside other work, took 1.82 to 2.11 s. We had first blamed permits without supports from the sessions' opening.
+
+In the shadow, one run each. The lag is how much later permits would have let an heir act. A sponsor that is cut off itself withdraws from everyone, which is most of the withdrawals, and harmless.
+
+| Drill | Owners that both ended | Mean lag | Ended by only one | Withdrawals |
+|---|---|---|---|---|
+| `region-dark`, 30 sites, three controllers each | 9 | 1 ms | 0 | 72 |
+| `backbone-split` | 2 | -20 ms | 0 | 17 |
+| `region-deaf` | 3 | 0.32 s | 0 | 15 |
+| `pause-owner`; `heirs-die` | 1; 4 | -20 ms | 0 | 3; 10 |
+| `blips`; `rolling-restart` | 0 | | 0 | 0 |
+
+A disagreement is counted only after 8 s, so these short drills could have missed one near their ends.
 
 `squeeze`, one run each, with the other cures of overload in place. Before those, all three modes collapsed or failed to set up, and none evicted anyone.
 
@@ -77,7 +107,20 @@ In all three, nearly every lease was in doubt during the squeeze. The reference 
 
 ## What is left
 
-CASES
+With permits obeyed, 95 of the 107 cases of `cases/failover` passed in one run, on three crowded cores. Twelve of those are known issues of the relays, though some of them are races that can pass anyway. These did not:
+
+| Cases | Took | Cause, from reading | Remedy |
+|---|---|---|---|
+| `heavy-loss-keeps-leases`, `long-ttl-hardly-hears`, `stutter-delays-later-failover`, `moves-keep-cut-owner`; in earlier runs `small-packets-keep-leases` | 17 to 32 s | A small touch passes now and then where no write does, or is answered too late to be of use | After a write that got no answer, pad the touch to its size until a write is saved. Date a permit by the sending of the last answered touch, not by its answer, and let a starved cell not count as serving. Watch `squeeze` |
+| `slow-disks-keep-cut-owner`, `slow-disks-keep-late-owner`, `one-slow-disk-delays-failover` | 15 to 19 s | The permit's 10.3 s, and then two slow syncs | Propose an expiry early by the last commit's time. The hold is limited to 0.3 s now |
+| `cut-waiters-fail-one-by-one`, `grant-never-reaches-heirs-site` | 15.0 to 17.2 s | Two ends in a row, each a little later than with relays. A queue ignores tiers | Pass over narrow and blocked waiters. Touch at once when a page is due |
+| `cut-sites-fail-one-by-one` | 40 s | Not found. The narrow sites may be the healthy heir's sponsors, which makes it narrow too | Replace a sponsor whose lane alone is narrow |
+| `unheard-standby-inherits` | | The owner loses only UDP, and goes on under a permit. The case demands its eviction | A new case that accepts an owner which writes |
+| `cut-standby-starts-anew-at-neighbour` | No verdict | A known issue of the relays | |
+
+The simulator ran 1,500 seeds with permits. None had two believers or missed a grant. **Seven ended an owner that its checker calls healthy.** The three that we read look like the loss of two sponsors,
+whose withdrawal at 1.45 s comes before the node's trial at 1.5 s. A trial after about 0.9 s should cure that, and `TestSeedsWithPermits` tolerates it until then. It would cost two touches for each link after a blip.
+A guest's doubt in `pause-leader` needs its node to hold a permit beforehand, or to be handed one.
 
 Then, before the default changes:
 
