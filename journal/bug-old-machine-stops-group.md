@@ -14,7 +14,7 @@ A run voids the earlier ones only once it is *named*: asked by a recovery electi
 A recovery election begins only if enough sites answer, counting that one as unproven. If it fails, the true machine can stand in for the stray, unproven too.
 A leader swaps identities only while it is in touch with a majority that leaves the old one out. A new leader used to be exempt from that for a moment.
 
-The first version had the leader learn the name as it proposed the swap. Raft drops a proposal during a handover, and one random run found a voter voided with no swap anywhere. Now the leader learns it from its log.
+The first version had the leader learn the name as it proposed the swap. Raft drops a proposal during a handover, and two random runs found a voter voided with no swap anywhere. Now the leader learns it from its log.
 
 Adding a learner names nothing. A run that votes, or says that it has a vote, has been named, so its hearers may learn that.
 
@@ -34,7 +34,7 @@ A site that has come back is excused from the final majority only if one was.
 | | Before | After |
 |---|---|---|
 | The case | Fails | Passes, as do both cases of safety |
-| Random runs that break the new rule | 14 of 99 | 0 of 4,000, with 1,301 returns to a machine |
+| Random runs that break the new rule | 14 of 99 | 0 of 6,000, with 1,949 returns to a machine |
 | `TestAReplacedMachineThatBootsCostsItsSuccessorNoVote` | Fails | Passes |
 | Spin, with voters absent: those left can still elect | Variant 16 fails | Holds with 3, 4 and 5 sites. Variants 17 and 18 drop one of the two conditions, and fail |
 
