@@ -1,6 +1,6 @@
 # Permits and sponsors
 
-Package `permit` is to replace the relays of package `liveness`. Its doc has the contract, `timings.go` its 15 durations, and `testdata/` what it does in each fault.
+Package `permit` is to replace the relays of package `liveness`. Its doc has the contract, `timings.go` its 15 durations (`cell/timings.go` has two more), and `testdata/` what it does in each fault.
 It is built, and off by default: `KESTREL_PERMITS=shadow` runs it beside the relays, and `obeyed` alone. [What is left](#what-is-left) is at the end.
 
 ## The problem
@@ -38,30 +38,30 @@ The excuses for all that took 20 judges of silence and over 200 durations. [Stri
 ## Messages
 
 `go run ./experiments/permits`: the real cores on a virtual clock, five regions of 200 sites, one run each. A tidy controller holds leases in one cell and stands by in half of another region's.
-A scattered one holds them in every cell of three regions. Relays are without their remedies. Processor time is that of the cores and codecs alone, on a busy machine, and varies twofold.
+A scattered one holds them in every cell of three regions. Relays are without their remedies. Processor time is that of the cores and codecs alone, on a busy machine, and varies up to fivefold between runs.
 Touches and their answers count, but not their replication, nor the relays' probes of leaders.
 
 | Fleet | Sites a cell | Controllers | Design | Messages a site | kB a site | Busiest node's messages | Its share of a core | All nodes' cores |
 |---|---|---|---|---|---|---|---|---|
-| Tidy | 20 | 1 | Relays | 16 | 2.6 | 1188 | 3.8% | 0.74 |
-| Tidy | 20 | 1 | Permits | 34 | 3.5 | 514 | 1.0% | 0.33 |
-| Tidy | 20 | 10 | Relays | 28 | 15.6 | 2647 | 17.5% | 3.65 |
-| Tidy | 20 | 10 | Permits | 34 | 9.0 | 514 | 1.5% | 1.72 |
-| Tidy | 5 | 1 | Relays | 31 | 4.8 | 1669 | 4.9% | 1.37 |
-| Tidy | 5 | 1 | Permits | 44 | 4.7 | 514 | 0.6% | 0.24 |
-| Tidy | 5 | 10 | Relays | 46 | 24.9 | 2460 | 14.8% | 3.20 |
-| Tidy | 5 | 10 | Permits | 44 | 12.3 | 514 | 0.9% | 0.81 |
-| Scattered | 20 | 1 | Relays | 19 | 4.0 | 1187 | 1.7% | 0.45 |
-| Scattered | 20 | 1 | Permits | 70 | 7.3 | 869 | 0.6% | 0.34 |
-| Scattered | 20 | 10 | Relays | 35 | 26.9 | 2648 | 22.5% | 4.43 |
-| Scattered | 20 | 10 | Permits | 70 | 19.2 | 869 | 1.5% | 1.37 |
-| Scattered | 5 | 1 | Relays | 43 | 9.8 | 1669 | 3.0% | 1.53 |
-| Scattered | 5 | 1 | Permits | 130 | 13.8 | 929 | 1.5% | 0.97 |
-| Scattered | 5 | 10 | Relays | 80 | 67.9 | 3242 | 29.3% | 14.02 |
-| Scattered | 5 | 10 | Permits | 130 | 38.4 | 929 | 1.4% | 4.95 |
+| Tidy | 20 | 1 | Relays | 16 | 2.6 | 1188 | 0.7% | 0.14 |
+| Tidy | 20 | 1 | Permits | 34 | 6.0 | 514 | 0.2% | 0.12 |
+| Tidy | 20 | 10 | Relays | 28 | 15.6 | 2647 | 6.2% | 1.22 |
+| Tidy | 20 | 10 | Permits | 34 | 11.3 | 514 | 0.4% | 0.57 |
+| Tidy | 5 | 1 | Relays | 31 | 4.8 | 1669 | 1.8% | 0.41 |
+| Tidy | 5 | 1 | Permits | 44 | 7.2 | 514 | 0.3% | 0.23 |
+| Tidy | 5 | 10 | Relays | 46 | 24.9 | 2460 | 13.9% | 2.96 |
+| Tidy | 5 | 10 | Permits | 44 | 14.9 | 514 | 0.3% | 0.80 |
+| Scattered | 20 | 1 | Relays | 19 | 4.0 | 1187 | 1.6% | 0.42 |
+| Scattered | 20 | 1 | Permits | 70 | 11.5 | 869 | 0.3% | 0.28 |
+| Scattered | 20 | 10 | Relays | 35 | 26.9 | 2648 | 22.6% | 4.85 |
+| Scattered | 20 | 10 | Permits | 70 | 23.5 | 869 | 0.4% | 1.34 |
+| Scattered | 5 | 1 | Relays | 43 | 9.8 | 1669 | 3.5% | 1.63 |
+| Scattered | 5 | 1 | Permits | 130 | 18.2 | 929 | 0.8% | 0.79 |
+| Scattered | 5 | 10 | Relays | 80 | 67.9 | 3242 | 21.7% | 12.14 |
+| Scattered | 5 | 10 | Permits | 130 | 44.8 | 929 | 1.2% | 4.85 |
 
-**Permits send up to 3.7 times the messages, and win all the same.** The busiest node has a fifth to three quarters of a relay's messages, and controllers add none. A relay needs up to 29% of a core, and no node here over 2%.
-With ten controllers they send fewer bytes. When every message is 400 ms late they send 1.00 times the calm's, and relays up to 1.11.
+**Permits send up to 3.7 times the messages, and win all the same.** The busiest node has a fifth to three quarters of a relay's messages, and controllers add none. A relay needs up to 23% of a core, and no node here over 2%.
+With ten controllers they send fewer bytes, of which the padded renewals are 2.4 to 4.3 kB. When every message is 400 ms late they send 1.00 times the calm's, and relays up to 1.11.
 Their weak point is the touches of a scattered fleet with small cells: 80 of its 130 messages. Joining the touches of idle links at a sponsor would cure that, and has not been needed yet.
 
 ## On real processes
@@ -95,15 +95,18 @@ In the shadow, one run each. The lag is how much later permits would have let an
 
 A disagreement is counted only after 8 s, so these short drills could have missed one near their ends.
 
-`squeeze`, one run each, with the other cures of overload in place. Before those, all three modes collapsed or failed to set up, and none evicted anyone.
+`squeeze`, with the other cures of overload in place. Before those, all three modes collapsed or failed to set up, and none evicted anyone.
 
 | Mode | Writes saved in the squeeze; after it | Evictions | Withdrawals | Judgements put off for unread input | Permits without supports |
 |---|---|---|---|---|---|
 | Relays | 3%; 99% | 0 | | | |
 | Shadow | 5%; 100% | 0, and permits would have made none | 5 | 529 | 453 |
+| Shadow, on a busier machine | 2%; 86% | Both ended one owner in one cell, and permits 2.5 s sooner. The case counted none | 23 | 1,074 | 683 |
 | Obeyed | 10%; 98% | 0 | 3 | 317 | 488 |
+| Obeyed, on a busier machine | 1%; 100% | **1, which fails the case** | 14 | 646 | 551 |
 
-In all three, nearly every lease was in doubt during the squeeze. The reference drill has not been run with permits.
+Each row is one run. Nearly every lease was in doubt during the squeeze. We have not traced the eviction. Our guess is a controller or node that was itself starved for 1.45 s
+before any gap had bought it patience. A sponsor that is starved could wait longer, as today's voters do, at the price of slower failovers on a full machine. The reference drill has not been run with permits.
 
 ## What is left
 
@@ -122,9 +125,11 @@ The simulator ran 1,500 seeds with permits. None had two believers or missed a g
 whose withdrawal at 1.45 s comes before the node's trial at 1.5 s. A trial after about 0.9 s should cure that, and `TestSeedsWithPermits` tolerates it until then. It would cost two touches for each link after a blip.
 A guest's doubt in `pause-leader` needs its node to hold a permit beforehand, or to be handed one.
 
+A second run of those twelve passed `cut-waiters-fail-one-by-one` (13.7 s) and `one-slow-disk-delays-failover` (14.4 s).
+
 Then, before the default changes:
 
-1. Run the reference in the shadow. Stop if `kestrel_permit_shadow_total` has any `only_withdrawn` or `only_ran_out`.
+1. Have `squeeze` pass five times in a row. Run the reference in the shadow. Stop if `kestrel_permit_shadow_total` has any `only_withdrawn` or `only_ran_out`.
 2. A node's clock now bears on one believer: a permit that names no supports is believed on that clock alone. It counts a suspend, but not a virtual machine that is frozen with its clocks. Say so in `docs/promises.md`.
 3. A forced revoke that its owner does not hear of is believed for up to 11 s, not a TTL. `backup.goneAfter` and `gateway.readAfter` should be derived from `permit.Longest`.
 4. A missed push is now noticed at the next touch, not the next renewal. If that shows, let the leader tell the heir's node on its stream.
