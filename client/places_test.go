@@ -171,3 +171,29 @@ func TestARequestGetsAPlaceBehindAllThatASessionMayTake(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatGivesUpLeavesAnAcquireItsPlace(t *testing.T) {
+	play(t, client.Controller{Pool: "p"}, []string{"a:1"}, func(s *scene) {
+		plain, requested := s.wait(false), s.wait(true)
+		requested.giveUp()
+		s.cancelOf(requested.request).succeed()
+		s.is(<-requested.outcome, client.ErrRefused)
+		s.a.expectNothing()
+		s.a.push(at(1, 10, 1), plain.grantEvent(7))
+		s.is(<-plain.outcome, nil)
+	})
+}
+
+func TestADeleteEndsEveryCallThatNeedsTheRecord(t *testing.T) {
+	play(t, client.Controller{Pool: "p"}, []string{"a:1"}, func(s *scene) {
+		places := []*place{s.wait(false, client.IfExists()), s.wait(true)}
+		for i, p := range places {
+			deleted := p.grantEvent(6)
+			deleted.Kind, deleted.Grant.Deleted = kestrelv1.SessionEvent_REVOKED, true
+			s.a.push(at(1, 10, uint64(i+1)), deleted)
+		}
+		for _, p := range places {
+			s.is(<-p.outcome, client.ErrNotFound)
+		}
+	})
+}

@@ -310,3 +310,21 @@ func BenchmarkScatteredFleet(b *testing.B) {
 		fleet.Run(time.Second)
 	}
 }
+
+// This is a known issue: most cells answer the relay, so it is not stranded, and its sites take no other way.
+func TestARelayThatIsCutFromOneCellStillHasItsRegionReported(t *testing.T) {
+	for _, sites := range []int{12, 101} {
+		fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1, Scattered: true, Holds: true})
+		fleet.Run(settled)
+		relay := fleet.Named(fleet.Layout(0).Ring[0])
+		voters, _ := fleet.Voters(group.Cell(2, 1))
+		beyond := voters[:3]
+		fleet.Severed = func(from, to *renewalsim.Site) bool {
+			return from == relay && slices.Contains(beyond, to.Name) || to == relay && slices.Contains(beyond, from.Name)
+		}
+		fleet.Run(10 * time.Second)
+		for _, voter := range beyond {
+			require.Equal(t, sites, fleet.Named(voter).Reported(), voter)
+		}
+	}
+}

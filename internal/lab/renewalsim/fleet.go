@@ -63,6 +63,8 @@ type Fleet struct {
 	Now time.Duration
 	// Split drops all datagrams between regions.
 	Split bool
+	// Severed, if set, says which datagrams are dropped besides.
+	Severed func(from, to *Site) bool
 	// Renewed, if set, is told each renewal that a controller makes.
 	Renewed func(session, sequence uint64)
 	// Confirmed, if set, is told each confirmation that a site passes on to its controller.

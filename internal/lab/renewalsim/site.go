@@ -208,6 +208,9 @@ func (s *Site) send(site string, message interface{ MarshalVT() ([]byte, error) 
 	if s.Cut || to.Cut || far && (f.Split || s.Stranded || to.Stranded || f.random.Float64() < f.Loss) || !far && to != s && f.random.Float64() < f.NearLoss {
 		return
 	}
+	if f.Severed != nil && f.Severed(s, to) {
+		return
+	}
 	for again := true; again; again = far && f.random.Float64() < f.Duplication {
 		if f.random.Float64() < f.Late {
 			delay += f.upTo(5 * time.Second)
