@@ -122,7 +122,7 @@ With permits obeyed, 95 of the 107 cases of `cases/failover` passed in one run, 
 | `cut-standby-starts-anew-at-neighbour` | No verdict | A known issue of the relays | |
 
 The simulator ran 1,500 seeds with permits. None had two believers or missed a grant. **Seven ended an owner that its checker calls healthy.** The three that we read look like the loss of two sponsors,
-whose withdrawal at 1.45 s comes before the node's trial at 1.5 s. A trial after about 0.9 s should cure that, and `TestSeedsWithPermits` tolerates it until then. It would cost two touches for each link after a blip.
+whose withdrawal at 1.45 s comes before the node's trial at 1.5 s. A trial after about 0.9 s should cure that, and none of the seeds of `TestSeedsWithPermits` shows it. It would cost two touches for each link after a blip.
 A guest's doubt in `pause-leader` needs its node to hold a permit beforehand, or to be handed one.
 
 A second run of those twelve passed `cut-waiters-fail-one-by-one` (13.7 s) and `one-slow-disk-delays-failover` (14.4 s).

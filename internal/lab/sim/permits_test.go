@@ -12,21 +12,14 @@ import (
 )
 
 // A known gap: an owner that loses two sponsors is ended although it could reach its cell, or nobody could. That
-// happens in one run of 200, and journal/permits.md says what would cure it.
+// happens in one run of 200, though in none of the default seeds, and journal/permits.md says what would cure it.
 func TestSeedsWithPermits(t *testing.T) {
-	var evictions atomic.Uint64
-	count := *seedCount / 2
-	eachSeed(*firstSeed, count, func(seed uint64) bool {
-		var broken violation
-		err := runIn(seed, nil, "", true).Err
-		if errors.As(err, &broken) && broken.rule == healthyOwners {
-			evictions.Add(1)
-		} else if err != nil {
+	eachSeed(*firstSeed, *seedCount/2, func(seed uint64) bool {
+		if err := runIn(seed, nil, "", true).Err; err != nil {
 			t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run 'TestSeeds$' -permits -seeds 1 -seed %d -story", seed, err, seed)
 		}
 		return true
 	})
-	require.LessOrEqual(t, evictions.Load(), 3+count/100)
 	require.Equal(t, runIn(1, nil, "", true), runIn(1, nil, "", true))
 }
 
