@@ -15,6 +15,22 @@ The fleet receives the same in both. Either every retirement of a silent site le
 The flag would also say nothing that the operator did not know when retiring the site. So a reply now says whether its hosts are `enrolled`, and from then on no retirement forgets them.
 `TestHostsThatJoinACutOffSiteAreAwaitedAfterItsRetirementIfTheyWereToldSo` shows both sides.
 
+## A brief visit to a stand-in by a reporter that numbers no calls: it holds
+
+A model-made review found that such hosts flag their own site for good, at 20 of 20 seeds, if they retire at a stand-in as soon as a search finds them there. Release 0.5.0 flagged at none.
+
+Their node is cut off, and then crashes. In one run the hosts stay retired. In the other they report to it once more before the crash, within 1.7 s of their last report there, and are then cut off.
+The node saves nothing for a report that is on time, so its disk and all messages between nodes are the same in both. The second run needs the flag. Numbered calls tell the two apart, and so does a longer stay.
+
+| Seeds flagged, of 20 | 0.5.0 | Now |
+|---|---|---|
+| The hosts stay retired | 0 | 20, needlessly |
+| They come back | 0: **a wrong answer** | 20 |
+| They come back, and number their calls | 0: **a wrong answer** | 20 |
+
+Counting the last report as proof of the stay, and looking for other lists sooner, would bring back the first column. The only safe cure is to sync every such report, once a second for each reporter. Neither was built.
+Three reports at the stand-in are enough in the simulator. [visit_test.go](../internal/lab/searchsim/visit_test.go) has these runs.
+
 ## Machines that all freeze with every clock: it holds, with a gap
 
 The review's argument: take the machines whose messages reach a caller during a query. Freeze them all just before it, with the caller and every clock, and delay all other messages.

@@ -123,7 +123,7 @@ func TestHostsAreAwaitedThoughEveryMemberIsRetiredToo(t *testing.T) {
 		for _, site := range s.Sites {
 			s.forgetSilent(site)
 		}
-		s.Run(7 * time.Second)
+		s.Run(5 * time.Second)
 		require.Empty(t, missing(s.await(t, "r1-s0", &kestrelv1.SearchRequest{})))
 	}
 }

@@ -78,7 +78,7 @@ func (n *Node) onInheritedList(l *list, answer *hostwire.HostList) {
 	before := l.listed
 	l.revision, l.listed = answer.Revision, map[uint64]*hostwire.Listing{}
 	for _, listing := range answer.Listings {
-		if !listing.Struck {
+		if !listing.Struck && l.pending[listing.Host].GetRevision() != listing.Revision {
 			l.listed[listing.Host] = listing
 		}
 	}

@@ -81,7 +81,7 @@ func newList(home string) *list {
 func newInventory(self string) inventory {
 	own := newList(self)
 	own.kept, own.outdated = true, true
-	return inventory{own: own, others: map[string]*list{}}
+	return inventory{own: own, others: map[string]*list{}, outbox: outbox{newDisk: true, emptied: map[string]bool{}}}
 }
 
 func (v *inventory) listOf(home string) *list {

@@ -1,13 +1,15 @@
 package gossip
 
 import (
+	"slices"
+
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire/hostwire"
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // outbox numbers the changes to the inventory that have yet to commit. They wait on the node's disk, since no report waits
-// for a quorum. Nobody else reads them, and nothing else of search is saved.
+// for a quorum. Nothing else of search is saved. For a disk that is lost, see unlisted.go.
 type outbox struct {
 	// version rises whenever they are others, and saved is the last that is on disk.
 	version, saved uint64
@@ -15,6 +17,13 @@ type outbox struct {
 	needed uint64
 	// recalled has the removals that an earlier run left, until the list has been read.
 	recalled map[*hostwire.Listing]bool
+	// runs has the versions of earlier runs' outboxes that this one takes in, oldest first.
+	runs []*searchwire.Stamp
+	// From toldAt every batch that covers the site tells of the hosts that members have handed back.
+	toldAt clock.Time
+	// A new disk awaits the members. emptied has those that keep no hosts of earlier runs.
+	newDisk bool
+	emptied map[string]bool
 }
 
 // propose returns the outbox's new version.
@@ -48,7 +57,8 @@ func (n *Node) OutboxVersion() uint64 { return n.site.inventory.outbox.version }
 // Outbox returns what to save. It must not be changed.
 func (n *Node) Outbox() *searchwire.Outbox {
 	v := &n.site.inventory
-	saved := &searchwire.Outbox{Revision: v.own.revision, Own: sorted(v.own.pending)}
+	saved := &searchwire.Outbox{Revision: v.own.revision, Own: sorted(v.own.pending), NewDisk: v.outbox.newDisk}
+	saved.Runs = append(slices.Clone(v.outbox.runs), n.stamp())
 	for _, l := range v.lists()[1:] {
 		if len(l.pending) > 0 {
 			saved.Others = append(saved.Others, &hostwire.HostList{Home: l.home, Listings: sorted(l.pending)})
@@ -85,11 +95,16 @@ func (n *Node) Enrolled(reports []Report) bool {
 	return true
 }
 
-// Remember gives a node that has just started the outbox that its last run saved.
+// Remember gives a node that has just started the outbox that its last run saved, or nil on a new disk.
 func (n *Node) Remember(saved *searchwire.Outbox) {
 	s := &n.site
 	v := &s.inventory
 	v.own.revision, v.outbox.recalled = saved.GetRevision(), map[*hostwire.Listing]bool{}
+	if saved != nil && !saved.NewDisk {
+		v.outbox.newDisk = false
+	}
+	runs := saved.GetRuns()
+	v.outbox.runs = slices.Clone(runs[max(len(runs)-maxRuns, 0):])
 	for _, change := range saved.GetOwn() {
 		v.propose(v.own, change)
 		if change.Struck {

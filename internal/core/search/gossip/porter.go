@@ -127,7 +127,7 @@ func (n *Node) deliver(p *porter, group *groups.Group) {
 		if b.number > f.sent && bytes < maxBatchBytes {
 			coded := b.encode(n.now, b.parts[group.Index:group.Index+1])
 			delivery.Batches = append(delivery.Batches, coded)
-			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])
+			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])+b.unlistedBytes()
 		}
 	}
 	// If no receipt comes, another member is sent them all.

@@ -136,6 +136,7 @@ func (n *Node) ForgetSilent(now clock.Time) error {
 		return ErrUnread
 	}
 	s.settledAt = clock.Never
+	v.outbox.trustDisk()
 	for _, h := range s.everyHost() {
 		if s.awaits(h) && n.now.Sub(h.heard) > MaxReportGap {
 			s.retire(h, Order{}, clock.Never, n.now)
@@ -145,6 +146,8 @@ func (n *Node) ForgetSilent(now clock.Time) error {
 		for _, listing := range sorted(l.listed) {
 			v.strike(l.home, listing.Host, listing.Revision, Order{})
 		}
+		// These have not moved, so no batch of another site need be awaited.
+		clear(l.listed)
 	}
 	v.outbox.needed = v.outbox.version
 	return nil
@@ -154,5 +157,6 @@ func (n *Node) ForgetSilent(now clock.Time) error {
 func (n *Node) FirstRun() {
 	s := &n.site
 	s.firstRun, s.settledAt = true, clock.Never
+	s.inventory.outbox.trustDisk()
 	s.inventory.own.listed, s.inventory.own.outdated = map[uint64]*hostwire.Listing{}, false
 }

@@ -138,7 +138,7 @@ func (n *Node) lacking(m *member, to string, gossip *searchwire.Gossip) []*searc
 		}
 		n.share(m.batches[position:position+1], to)
 		batches = append(batches, b.encode(n.now, b.parts))
-		bytes += len(b.parts[0])
+		bytes += len(b.parts[0]) + b.unlistedBytes()
 	}
 	return batches
 }
