@@ -43,6 +43,13 @@ func TestANodeWithANewDiskLearnsItsHostsThoughItsPorterReachesNoMember(t *testin
 	s.Run(3 * time.Second)
 	s.Restart(home)
 	require.Contains(t, flags(), "r0/"+home.Name+" LOST_HOSTS")
+	for _, gap := range s.await(t, home.Name, &kestrelv1.SearchRequest{Sites: []string{home.Name}}).Missing {
+		if gap.Gap == kestrelv1.Coverage_LOST_HOSTS {
+			require.EqualValues(t, 5, gap.Silent.Hosts)
+			return
+		}
+	}
+	require.Fail(t, "no gap counts the lost hosts")
 }
 
 func TestANodeWithANewDiskIsFlaggedUntilItHasReadItsList(t *testing.T) {
