@@ -1,0 +1,56 @@
+# A review of the tests that 0.6.0 changed
+
+A test may be replaced only by one as strict. This review is model-made, by a reviewer that wrote none of the changes. It covers each test, case, library, drill, checker and model
+that was modified or deleted between 0.5.0 and `315db87d`, and the new lines of the promises. A verdict is from reading, unless a run is named. Each run was made once, unless it says otherwise.
+
+## Weaker, and the old demand fails
+
+The first three were admitted among the costs on a page of this journal, and none was a known issue. The same scene was played on both releases.
+
+| Change | 0.5.0 | After the change | Now |
+|---|---|---|---|
+| `TestARelayThatAnswersButConfirmsNothingGetsCompany` was replaced, and `TestASiteSpendsNoRemedyOnStarvedCells` turned round. Nothing then cut a relay from one cell alone | Confirmed again within 0.98 s; no lease lost | Three voters report every session of the relay's region, 12 of 12 and 101 of 101. On real processes a healthy owner loses its lease | Landed as a known issue: `failover/relay-cut-from-one-cell-evicts`, and a test on the virtual clock |
+| The tests of members' copies of a roll went, and search's assumption was widened. A host joins while its cell has no majority. A minute later it is cut off, and its node gets a new disk | Flagged | Forgotten, **with no flag** | [Fixed](bug-new-disk-forgets-unlisted-hosts.md), and the assumption narrowed again |
+| `TestHostsThatRetireAsSoonAsTheyAreFound…` gave its reporter a sender. Without one: | 0 of 20 seeds stay flagged | 20 of 20 | A known issue. Its authors then found that 0.5.0 [forgot hosts](search-limits.md) for that speed |
+| `TestHostsAreAwaitedThoughEveryMemberIsRetiredToo` waited 7 s after `--forget-silent`, not 5 | Clear at 5 s | Flagged at 5 s | Fixed, and 5 s again |
+
+The reviewer read the tests of those two fixes, and did not run them.
+
+## Weaker, and restored
+
+| Change | Restored |
+|---|---|
+| `TestSeedsWithPermits` let three healthy owners expire | None may. Its seeds pass; one in about 200 others [does not](permits.md) |
+| `fleet/upgrade-strands-leaked-lease` no longer waited for a healthy fleet | It does, once the waiter is served. With the fix taken out it fails |
+| `fleet/old-disk-and-empty-disk-overwrite-three` was given `voters: 5` | It passes on the default, in two runs of two |
+| The client's tests of shared places had a `Request` that gives up beside an `Acquire`, and a delete that ends two calls | Two tests in `places_test.go` |
+| The promises came to assume that every silent site of a recovered cell forgets it | Only a majority that starts cut off must, as before |
+| `fleet/reinstalled-founder-wedges-founding` left the known issues, since it accepts advice in the log. The cluster still does not start | Its row in the README |
+
+One is left: `TestANodeWithANewDiskLearnsItsHostsThough…` counted five awaited hosts, and now looks only for the flag.
+
+## As strict, or stricter
+
+| Tests | Why |
+|---|---|
+| The cases of `fleet/` that grew a quorum | They grow under 0.5.0, and keep their faults and verdicts. Three now also fail if the old disk serves alone. So `old-disk-overwrites-current-voters` needs three rounds, not eight: its race began with that |
+| Those that format a grown cluster again | Files of 0.5.0 found nothing, so these now pass easily. `rebuilt-first-region-splits-cluster` and `formatted-founders-with-old-files-found-again` have today's files |
+| `restart-before-apply-serves`, `second-death-lets-new-voters-restart-ttl`, and Go tests that began with one site or two | The same limits, in a shape that can still be made. The deleted tests of forks went with their code |
+| `history/absent-founder-counts-as-lost` | The new one fails on 0.5.0 |
+| `restore/second-recovery-takes-frozen-copy`, `…-unmoved-copy` | Both fail once a salvage never counts as newer than a cell's copy |
+| The rest of `restore/`, and `control/backup` | A plan while another cell is silent now fails a case. Two cases that passed on a refusal go on to read the record. Each deleted table has a successor, or its subject is gone. `recovery-forwards-uncommitted-arrival` now retires its cell before the move, so the forwards rest on `TestARecoveryForwardsNoSurvivorsArrival` |
+| `disks/split-during-change-of-voters` | It demanded what [no protocol can do](impossible-recoveries.md), and that argument holds. It now checks for two owners, a lost write and the 15 s after the heal. All three of its splits fell within a change. Only its control bounds how long a change is exposed |
+| `search/power-cut-forgets-returned-host` | It fails if a report is answered before the save. `…-new-host` does not, since a quick disk wins the race; as before, it looks for a missing sync |
+| Search's other tests of rolls, retirements and freezes | Each rule that is left has its test, and four known issues were turned round. A full disk now keeps no names, and flags the site |
+| `TestOnlyLastingLoss…`, `TestLossStaysHeavy…` | Their rule is gone. `failover/lossy-leader-stops-cell` and the scripts of slow leaders test its successor |
+| `TestTimings` of liveness | One repeat left the sum with the repeat itself. The tests of blips keep their bounds |
+| The simulator's checker | Three new rules and four new faults. It excuses a handoff's recall within one entry, as it did across two, and only for a release that applied. A vote is discounted only under a new fault |
+| The drills' checker, the models, the Makefile, Python | The same with one controller at a site. No check of a model was removed. CI runs more cases |
+
+## The promises
+
+The four promises are unchanged. The known issues that became assumptions each have an argument, and those hold: a split during a change of voters, a second founding on equal disks and files,
+a grant just before a certificate narrows, a freeze of every clock, and a dead host. One holds only as a dilemma. The hosts of a site that is retired while cut off could be flagged,
+but only by flagging the retirement of every dead site, which a case forbids.
+
+Two abilities are gone by design, and the changelog says so: a group no longer grows, and `recover-cell` waits for cells that have nothing to do with the loss.
