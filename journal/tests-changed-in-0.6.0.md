@@ -1,7 +1,7 @@
 # A review of the tests that 0.6.0 changed
 
 A test may be replaced only by one as strict. This review is model-made, by a reviewer that wrote none of the changes. It covers each test, case, library, drill, checker and model
-that was modified or deleted between 0.5.0 and `315db87d`, and the new lines of the promises. A verdict is from reading, unless a run is named. Each run was made once, unless it says otherwise.
+that was modified or deleted between 0.5.0 and `98f1491f`, and the new lines of the promises. A verdict is from reading, unless a run is named. Each run was made once, unless it says otherwise.
 
 ## Weaker, and the old demand fails
 
@@ -26,8 +26,7 @@ The reviewer read the tests of those two fixes, and did not run them.
 | The client's tests of shared places had a `Request` that gives up beside an `Acquire`, and a delete that ends two calls | Two tests in `places_test.go` |
 | The promises came to assume that every silent site of a recovered cell forgets it | Only a majority that starts cut off must, as before |
 | `fleet/reinstalled-founder-wedges-founding` left the known issues, since it accepts advice in the log. The cluster still does not start | Its row in the README |
-
-One is left: `TestANodeWithANewDiskLearnsItsHostsThough…` counted five awaited hosts, and now looks only for the flag.
+| `TestANodeWithANewDiskLearnsItsHostsThough…` looked only for the flag | It counts five hosts again |
 
 ## As strict, or stricter
 
