@@ -19,7 +19,7 @@ Three things still add datagrams, and all need a silence, not a lateness:
 |---|---|---|
 | No relay has answered a site for 0.75 to 1.35 s, and its own was prompt before | A repeat every 100 ms, which a collector passes on at once, once a second at most | Without it a blip of 1 s ends 1.66 s after the last confirmed renewal, by arithmetic, and belief lasts 1.65 s |
 | A cell has left five digests unanswered | Its next answer goes to the sites at once | The same |
-| No relay has answered for 0.7 s; for 3 s if they were slow | Direct renewals with two cells | All four candidates may be dead |
+| A cell of the site's leases has given no answer at all for 0.7 s. If the relay is slow or its cells starved, only once no relay has answered for 3 s | Direct renewals with two cells | All four candidates may be dead, or the relay cut from that cell alone |
 
 ## What each step gained
 
@@ -42,7 +42,8 @@ made it look prompt in the first 400 ms, so collectors fled to a relay that was 
 
 - After a blip on the longest lossy links, the newest confirmation is up to 1.60 s old, where belief lasts 1.65 s.
 - A stand-in that is dead too costs one more period, since they are probed one by one.
-- A relay that loses its way to under half of its cells is not passed over. Direct renewals used to cover that.
+- A relay that loses its way to under half of its cells is not passed over. The first version renewed directly only when no relay answered, and so evicted that relay's whole region in such a cell
+  (`failover/relay-cut-from-one-cell-evicts`, found by an independent review). A prompt relay's silent cell is now renewed directly, as in 0.5.0. So a cell without a majority draws those renewals again, at most every 2 s after the first few.
 - With 400 ms of lag at *every* node, a site's first answer takes over 0.7 s, so it goes direct once: 2.9 times the calm's in the first 3 s, measured at the second step.
 
 With the slow collector, 0 of 29 controllers were in doubt (one run). `relays-die` passed three times of three, and `blips` once.

@@ -161,7 +161,7 @@ func TestAStarvedCellGetsHalfTheDigests(t *testing.T) {
 	}
 }
 
-func TestASiteSpendsNoRemedyWhileItsRelayAnswers(t *testing.T) {
+func TestASiteSpendsNoRemedyOnStarvedCells(t *testing.T) {
 	for _, starved := range []bool{false, true} {
 		n, copies := following(true), 0
 		n.renew(1)
@@ -175,7 +175,7 @@ func TestASiteSpendsNoRemedyWhileItsRelayAnswers(t *testing.T) {
 			n.renew(1)
 			copies += len(n.digests) + len(n.messages["r2"])
 		}
-		require.Zero(t, copies)
+		require.Equal(t, starved, copies == 0)
 		for ; n.now < 2*unprovenAfter; answer() {
 			n.renew(1)
 		}

@@ -25,6 +25,7 @@
 //
 // A renewal goes to one collector and one relay. Another replaces it only once it has answered a probe
 // much sooner, so lateness that all share adds nothing but a probe every two seconds.
+// A cell that a prompt relay leaves without any answer is renewed directly.
 //
 // # The beat
 //

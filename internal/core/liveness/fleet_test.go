@@ -311,8 +311,8 @@ func BenchmarkScatteredFleet(b *testing.B) {
 	}
 }
 
-// This is a known issue: most cells answer the relay, so it is not stranded, and its sites take no other way.
-func TestARelayThatIsCutFromOneCellStillHasItsRegionReported(t *testing.T) {
+// Most cells answer the relay, so it is not stranded. Only its own site has no other way to those voters.
+func TestARelayThatIsCutFromOneCellHasOnlyItsOwnSiteReported(t *testing.T) {
 	for _, sites := range []int{12, 101} {
 		fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1, Scattered: true, Holds: true})
 		fleet.Run(settled)
@@ -324,7 +324,7 @@ func TestARelayThatIsCutFromOneCellStillHasItsRegionReported(t *testing.T) {
 		}
 		fleet.Run(10 * time.Second)
 		for _, voter := range beyond {
-			require.Equal(t, sites, fleet.Named(voter).Reported(), voter)
+			require.Equal(t, 1, fleet.Named(voter).Reported(), voter)
 		}
 	}
 }

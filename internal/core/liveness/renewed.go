@@ -117,7 +117,7 @@ type directRenewal struct {
 	row row
 }
 
-// renewals appends what goes to the relays, and what should go to voters directly if no relay answers.
+// renewals appends what goes to the relays, and what should go to voters directly if they bring no answer.
 func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, starved bool, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
 	for rest := s.cells; len(rest) > 0; {
 		block := uint64(rest[0].cell) / blockCells
