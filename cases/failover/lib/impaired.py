@@ -27,3 +27,26 @@ def longest_gap(f: Fleet, name: str, impair: Callable[[], None], seconds: float 
         owner.kill(), waiter.kill()
     print(name, "seconds kept:", *kept, "; longest with no write:", *gaps)
     return max(gaps)
+
+
+def starve(f: Fleet, sites: list[str]) -> None:
+    """From now on the sites' nodes run for 0.5 s in every second."""
+    def stutter() -> None:
+        while True:
+            for how in signal.SIGSTOP, signal.SIGCONT:
+                for site in sites:
+                    f.nodes[site].send_signal(how)
+                sleep(.5)
+    threading.Thread(target=stutter, daemon=True).start()
+
+
+def kept_unwritten(owners: dict[str, Controller], waiter: Controller, began: float, seconds: float = 40) -> float:
+    """The longest time since `began` for which the owner of a key saved no write, and the waiter did not have it."""
+    waiter.works(owners, began, seconds)
+    over, gaps = now(), []
+    for key, owner in owners.items():
+        granted = min([e["at"] for e in waiter.seen("working", key=key)] + [over])
+        times = [began, *(e["at"] for e in owner.seen("written", began) if e["at"] < granted), granted]
+        gaps.append(max(b - a for a, b in zip(times, times[1:])))
+        print(f"{key}: {gaps[-1]:.1f} s; the owner saw:", owner.story(began))
+    return max(gaps)
