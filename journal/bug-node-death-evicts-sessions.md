@@ -16,4 +16,6 @@ the calls could not grow by half. One with cursors may have leases, and may use 
 **Limit:** an identity still gets only its fair share. If it has most of a node's sessions and others then fill the node, it cannot grow by half.
 Keeping its room from the others would let one identity shut them all out.
 
+This left [no room for guests](bug-guests-take-room-of-dead-node.md), so the share is now 33% and the calls may double.
+
 **Tests:** `TestFullNodeTakesSessionsThatMove`, `TestIdentitiesThatGrewAlikeHaveRoomForHalfAsMuchAgain`, `TestFloodOfStreamsLeavesOthersSpareRoom`.

@@ -6,7 +6,7 @@ import "golang.org/x/sys/unix"
 const connectionBytes = 256 << 10
 
 const (
-	callPercent    = 25
+	callPercent    = 33
 	messagePercent = 12
 )
 

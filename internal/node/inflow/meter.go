@@ -27,6 +27,11 @@ const (
 	leastBytes = 2 * MaxRequestBytes
 	// greed is how many times the room that it leaves an identity, or a connection within it, may hold.
 	greed = 4
+	// growth is how many times their calls a node keeps room for. Two nodes share the sessions of a third, and a session whose
+	// node is late adds a call at a neighbour to its own three. So 600 sessions with 1,800 calls become 900 with 3,600.
+	growth = 2
+	// leastCallingBytes is the lowest limit on open calls.
+	leastCallingBytes = 42 << 20
 	// roomPoll is how often a stream that waits looks for room.
 	roomPoll = 20 * time.Millisecond
 )
@@ -86,7 +91,7 @@ type Share struct {
 // NewMeter returns a meter with limits on the bytes that are arriving, on open calls, and on their messages.
 func NewMeter(arrivingBytes, callingBytes, servingBytes int64) *Meter {
 	arrivingBytes = max(arrivingBytes, leastBytes)
-	limits := holding{arrivingBytes, arrivingBytes, max(callingBytes, leastBytes), max(servingBytes, leastBytes)}
+	limits := holding{arrivingBytes, arrivingBytes, max(callingBytes, leastCallingBytes), max(servingBytes, leastBytes)}
 	return &Meter{limits: limits, parties: map[string]*party{}}
 }
 
@@ -132,8 +137,8 @@ func (s *Share) Overdraw(bytes int) {
 // Give returns bytes. It may come after the end of the call that took them.
 func (s *Share) Give(bytes int) { s.Overdraw(-bytes) }
 
-// HasSpare reports whether the connection could still open calls if every identity had half as many
-// again, as when two nodes share the sessions of a third. Sessions that hold nothing yet need that.
+// HasSpare reports whether the connection could still open calls if every identity had growth times
+// as many, as when a neighbour fails. Sessions that hold nothing yet need that.
 func (s *Share) HasSpare() bool {
 	if s == nil {
 		return true
@@ -147,9 +152,9 @@ func (s *Share) HasSpare() bool {
 	var all int64
 	for _, p := range m.parties {
 		// No identity can grow past its share, so one that floods does not take the others' spare too.
-		all += min(p.held[calling]*3/2, m.limits[calling]*greed/(greed+1))
+		all += min(p.held[calling]*growth, m.limits[calling]*greed/(greed+1))
 	}
-	return m.fits(calling, all, m.parties[s.identity].held[calling]*3/2, s.held[calling]-allowance[calling])
+	return m.fits(calling, all, m.parties[s.identity].held[calling]*growth, s.held[calling]-allowance[calling])
 }
 
 // counted is how much of a change falls to the identity and the node.

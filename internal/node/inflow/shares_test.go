@@ -69,7 +69,7 @@ func TestIdleStreamsAreSharedByIdentity(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Greater(t, f.sink.served.Load(), int64(1000))
-		require.Less(t, f.sink.served.Load(), int64(leastBytes/callBytes))
+		require.Less(t, f.sink.served.Load(), int64(leastCallingBytes/callBytes))
 		f.servesOthers(t)
 		cancel()
 		synctest.Wait()
@@ -85,7 +85,7 @@ func TestIdleStreamsLeaveRoomForMessages(t *testing.T) {
 		api := f.as(t, auth.RoleController, "busy")
 		stream, err := api.Operate(ctx)
 		require.NoError(t, err)
-		for range leastBytes / callBytes {
+		for range leastCallingBytes / callBytes {
 			_, _ = api.KeepAlive(ctx)
 		}
 		_, err = api.Put(ctx, &kestrelv1.PutRequest{})
@@ -122,6 +122,23 @@ func TestIdentitiesThatGrewAlikeHaveRoomForHalfAsMuchAgain(t *testing.T) {
 			openOnEach(moving)
 		}
 	}
+}
+
+func TestSpareRoomHoldsANeighboursSessionsAndAGuestForEach(t *testing.T) {
+	const sessionCalls = 3
+	meter, sessions := NewMeter(0, 0, 0), 0
+	resident, moving, guests := meter.connectAs("pool"), meter.connectAs("pool"), meter.connectAs("pool")
+	open := func(share *Share, calls int) {
+		for range calls {
+			require.NotNil(t, share.admit(callBytes, true))
+		}
+	}
+	for ; resident.HasSpare(); sessions++ {
+		open(resident, sessionCalls)
+	}
+	// The other survivor has as many sessions as this node will, and all of them are late there.
+	open(guests, sessions+sessions/2)
+	open(moving, sessionCalls*(sessions/2))
 }
 
 func TestFloodOfStreamsLeavesOthersSpareRoom(t *testing.T) {
