@@ -84,3 +84,25 @@ The voters' clocks decide this, since they stop while a voter is out of touch. T
 - Search's gossip still samples its own timers. They show a flood in its own loop, which the gauge must not count.
 - Doubt still visits every lease, since the API gives each lease an event. Delivering them was under 1% of a profile of the recovery.
 - A client's read that has used half of its time still goes to a second node, and a late session still renews through a neighbour as well.
+
+## In turn with 0.5.0
+
+Each pair ran on a machine of 32 cores that ran nothing else, three times each, 0.5.0 first. **The cure shows in `squeeze`, and no gain shows in the gap or the doubts.**
+
+The reference drill, against `fa8c14ff`. In the first pair the host withheld much time: 18% as much as it gave 0.5.0, and 9% for the other.
+
+| Build | Verdict | Write gap p99, s | Stall p99, s | Doubts, millions | Nodes' cores in the calm |
+|---|---|---|---|---|---|
+| 0.5.0 | Stopped at 230 s; passed; passed | -; 2.92; 3.22 | -; 2.7; 2.3 | -; 2.3; 1.3 | -; 19.9; 20.7 |
+| Changed | Passed three times | 2.94; 3.12; 2.91 | 8.6; 3.4; 2.8 | 14.1; 1.6; 3.8 | 20.7; 19.9; 21.3 |
+
+The [320-node drill](bug-mass-false-failovers.md) on eight cores, against `4ac33b6e`. A limit of 150 s was too short, and stopped two runs of each before their verdict.
+
+| Build | Heirs had written every record after, s | Longest spell under half of the offered writes | Third run |
+|---|---|---|---|
+| 0.5.0 | 10.1; 15.3; 4.5 | 70 s; 5 s; none | Passed: gap 4.3 s, 635,000 doubts |
+| Changed | 9.3; not seen within 16; 7.3 | None | Passed: gap 7.05 s, 218,000 doubts |
+
+So throughput no longer collapses there, but **a failover on a full machine may have become slower**. The guess is the ramps, which start a new leader small just as the burst comes. It has not been traced.
+
+`squeeze` ran five more times at `4ac33b6e`, beside other work. The first failed, with 57% saved. The others saved 99, 100, 100 and 88%, and none evicted.

@@ -13,7 +13,7 @@ recall, reminders, strikes, farewells, bequests, handed rolls, marks for a full 
 
 ## The design
 
-Each site's list is part of its home in the cell, beside the records. [inventory.go](../internal/core/search/gossip/inventory.go) and [takeover.go](../internal/core/search/gossip/takeover.go) state the rules.
+Each site's list is part of its home in the cell, beside the records. `internal/core/search/gossip/inventory.go` and `internal/core/search/gossip/takeover.go` state the rules.
 The invariant: **a host whose last word was no retirement is on some list, or in the outbox on some node's disk.**
 
 | Rule | Without it |
