@@ -7,7 +7,7 @@ Release 0.5.0 flagged that, since members had copies of the roll. [The inventory
 
 ## The rule
 
-A batch names the hosts that its site has yet to list. A member keeps those of each run's last batch and hands them back, and the site enrols them. [unlisted.go](../internal/core/search/gossip/unlisted.go) has it.
+A batch names the hosts that its site has yet to list. A member keeps those of each run's last batch and hands them back, and the site enrols them. `internal/core/search/gossip/unlisted.go` has it.
 Nothing is merged, and nothing is kept once the cell has answered. In the calm a batch is 5 bytes longer. While hosts wait, it has up to 32 more for each.
 
 | Part | Without it |
@@ -32,5 +32,5 @@ Nothing is merged, and nothing is kept once the cell has answered. In the calm a
 - A host that retires after the last batch that members got, on a disk that is then lost, is awaited. That is a needless flag, and no wrong answer.
 - Members hand nothing to an heir, so a site that is retired before it has listed a host still forgets it.
 
-[unlisted_test.go](../internal/lab/searchsim/unlisted_test.go) and `search/new-disk-forgets-unlisted-hosts` check it.
+`internal/lab/searchsim/unlisted_test.go` and `search/new-disk-forgets-unlisted-hosts` check it.
 On real processes 77 of 124 answers lacked the hosts with no flag before, and none of 126 after. One run each.

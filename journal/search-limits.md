@@ -29,7 +29,7 @@ The node saves nothing for a report that is on time, so its disk and all message
 | They come back, and number their calls | 0: **a wrong answer** | 20 |
 
 Counting the last report as proof of the stay, and looking for other lists sooner, would bring back the first column. The only safe cure is to sync every such report, once a second for each reporter. Neither was built.
-Three reports at the stand-in are enough in the simulator. [visit_test.go](../internal/lab/searchsim/visit_test.go) has these runs.
+Three reports at the stand-in are enough in the simulator. `internal/lab/searchsim/visit_test.go` has these runs.
 
 ## Machines that all freeze with every clock: it holds, with a gap
 
