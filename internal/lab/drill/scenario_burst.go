@@ -51,7 +51,7 @@ var burstScenarios = []Scenario{
 		}
 		fault := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0)})
 		restore := d.darken(0)
-		fault.awaitFailover()
+		// The pair is apart only until repair adds voters, so nothing may put the reboot off.
 		d.sleep(rebootAfter - fault.age())
 		d.rebootNodes(pair)
 		heirs := d.workersOf(d.region(1))[0].Sites
