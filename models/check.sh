@@ -6,8 +6,8 @@ models=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-# check MODEL BROKEN [NAME=VALUE...] expects no error if BROKEN is 0, and a failed assertion if not.
-check() {
+# search MODEL BROKEN [NAME=VALUE...] expects no error if BROKEN is 0, and a failed assertion if not.
+search() {
 	local model=$1 broken=$2 optimize=-O2 report
 	shift 2
 	cd "$(mktemp -d "$work/XXXXXX")"
@@ -25,12 +25,14 @@ check() {
 	fi
 }
 
-# The long searches run beside the rest, and take up to 3 GB each.
-check expiry 0 N=3 RESTARTING=1 &
-check recovery 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1 &
-check recovery 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0 &
-check recovery 0 N=3 TERMS=3 STANDS=6 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1 RESEATED=1 &
-searches=$(jobs -p)
+# check queues a search. They all run at the end, several at a time.
+check() { echo "$*" >>"$work/queue"; }
+
+# The long searches come first, and take up to 3 GB each.
+check expiry 0 N=3 RESTARTING=1
+check recovery 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1
+check recovery 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0
+check recovery 0 N=3 TERMS=3 STANDS=6 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1 RESEATED=1
 
 for broken in 1 2 3 4; do check expiry $broken N=3 RESTARTING=1; done
 
@@ -76,4 +78,6 @@ for broken in 0 1 2 3 4 5 6; do check retire $broken N=4 EPOCHS=4; done
 check founding 0 WIPES=3
 for broken in 1 2 3 4 5 6 7; do check founding $broken WIPES=3; done
 
-for search in $searches; do wait "$search"; done
+export models work
+export -f search
+xargs -L 1 -P "$((($(getconf _NPROCESSORS_ONLN) + 3) / 4 + 1))" bash -euo pipefail -c 'search "$@"' search <"$work/queue"
