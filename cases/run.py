@@ -25,6 +25,8 @@ CASES_PER_LANE = (2, 1, 1)
 MAIN_AREA, SHARE = "failover", 40
 # These fill their cores on purpose, so they run only when they are named, and alone.
 ALONE = "overload"
+# The cases kill a controller to stand for its machine's death, which no node can prove.
+SILENT_DEATHS = {"KESTREL_PRESENCE": "off"}
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
 
@@ -80,7 +82,7 @@ def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, 
             done = subprocess.run(
                 command,
                 cwd=HERE.parent,
-                env=os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch},
+                env=SILENT_DEATHS | os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,

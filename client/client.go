@@ -99,7 +99,7 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 }
 
 // Close ends the client's connections and calls. A session that is still open loses its leases
-// when its TTL runs out, as if the process had died.
+// when its TTL runs out, or as the process ends.
 func (c *Client) Close() error {
 	c.stop()
 	c.mu.Lock()

@@ -90,6 +90,7 @@ func (l *Lease) Err() error {
 
 // Deadline is when the lease falls into doubt unless another renewal is confirmed. It is the zero
 // time once the lease has ended, and only then. Go's timers and comparisons of times miss a suspend, so ask again before acting.
+// To pass it to another process, set [Controller.Delegates].
 func (l *Lease) Deadline() time.Time {
 	l.session.mu.Lock()
 	defer l.session.unlock()

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/pipeline"
+	"example.com/kestrel/internal/shared/presence"
 )
 
 // lingerTime is how long operations may take to finish on a node that the session has left.
@@ -115,6 +116,9 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 	}
 	if s.closing {
 		request.Capacity = 0
+	}
+	if !s.controller.Delegates {
+		request.Presence, _ = presence.Own()
 	}
 	for cell, a := range s.attachments {
 		if !a.ended {

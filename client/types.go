@@ -45,6 +45,9 @@ type Controller struct {
 	// Declines says that the controller has no use for records that it has not asked for. One that is recalled, or
 	// whose session ends, before it has been written or acquired returns to the pool that it came from, and does not stay in Pool.
 	Declines bool
+	// Delegates says that other processes act on the session's leases until deadlines that this one passes on.
+	// The leases then outlast this process's crash until they expire. Otherwise a node on its machine ends them at once.
+	Delegates bool
 
 	// Work, if set, runs in a goroutine of its own for each lease, with the lease's context. It
 	// must return when that ends, and runs again if the lease resumes. A recalled lease is released

@@ -1229,7 +1229,7 @@ type Failover struct {
 	At string `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// name@site, or for a sum "region NAME".
 	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
-	// "silent" or "region-dark"; or if planned "closed", "drain", "failback", "handoff", "request" or "revoke".
+	// "silent", "crashed" or "region-dark"; or if planned "closed", "drain", "failback", "handoff", "request" or "revoke".
 	Cause   string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
 	Records uint32 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// name@site, those that took most first. A cell names up to 64 for one controller.

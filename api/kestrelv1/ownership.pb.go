@@ -440,7 +440,11 @@ type OpenSessionRequest struct {
 	OwnAddress string `protobuf:"bytes,14,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
 	// The controller has no use for records that it has not asked for. If the session ends with one, or that is revoked by
 	// force, the cell does as for a release that says `declined`. A write or `keep_fence` takes a record up.
-	Declines      bool `protobuf:"varint,15,opt,name=declines,proto3" json:"declines,omitempty"`
+	Declines bool `protobuf:"varint,15,opt,name=declines,proto3" json:"declines,omitempty"`
+	// 16 random bytes that name the controller's process. On Linux it has bound a Unix datagram socket to the abstract name
+	// "kestrel-presence-" and these in lower-case hex, which every process that acts on the session's leases keeps open for life.
+	// A node that finds that name now, and misses it after a KeepAlive stream has ended, closes the session as crashed.
+	Presence      []byte `protobuf:"bytes,16,opt,name=presence,proto3" json:"presence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +582,13 @@ func (x *OpenSessionRequest) GetDeclines() bool {
 		return x.Declines
 	}
 	return false
+}
+
+func (x *OpenSessionRequest) GetPresence() []byte {
+	if x != nil {
+		return x.Presence
+	}
+	return nil
 }
 
 type OpenSessionResponse struct {
@@ -1352,8 +1363,10 @@ func (x *Grant) GetEpoch() uint64 {
 }
 
 type CloseSessionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// The controller's process has ended. Its records pass on as after an expiry, and that counts as a failover.
+	Crashed       bool `protobuf:"varint,2,opt,name=crashed,proto3" json:"crashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1406,13 @@ func (x *CloseSessionRequest) GetSession() string {
 		return x.Session
 	}
 	return ""
+}
+
+func (x *CloseSessionRequest) GetCrashed() bool {
+	if x != nil {
+		return x.Crashed
+	}
+	return false
 }
 
 type CloseSessionResponse struct {
@@ -3985,7 +4005,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xae\x03\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xca\x03\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4003,7 +4023,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bown_site\x18\r \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\x0e \x01(\tR\n" +
 	"ownAddress\x12\x1a\n" +
-	"\bdeclines\x18\x0f \x01(\bR\bdeclines\"\xa9\x02\n" +
+	"\bdeclines\x18\x0f \x01(\bR\bdeclines\x12\x1a\n" +
+	"\bpresence\x18\x10 \x01(\fR\bpresence\"\xa9\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -4085,9 +4106,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x0ebundle_follows\x18\t \x01(\bR\rbundleFollows\x12\x18\n" +
 	"\adeleted\x18\n" +
 	" \x01(\bR\adeleted\x12\x14\n" +
-	"\x05epoch\x18\v \x01(\x04R\x05epoch\"/\n" +
+	"\x05epoch\x18\v \x01(\x04R\x05epoch\"I\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12\x18\n" +
+	"\acrashed\x18\x02 \x01(\bR\acrashed\"\x16\n" +
 	"\x14CloseSessionResponse\"\xe7\x02\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +

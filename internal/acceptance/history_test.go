@@ -24,9 +24,9 @@ func TestAnOperatorSeesWhatHappened(t *testing.T) {
 	owner.event("granted")
 	require.Contains(t, status(0, "--wait", "30s")["warnings"], "Some records would find no heir if their region died now: those held in r0.")
 
-	t.Log("the owner dies with nobody to inherit")
-	killed := time.Now()
-	owner.signal(syscall.SIGKILL)
+	t.Log("the owner falls silent with nobody to inherit")
+	silenced := time.Now()
+	owner.signal(syscall.SIGSTOP)
 	u.eventually("the record waits", func() bool { return status(0)["health"] == "DEGRADED" })
 	require.Contains(t, status(7, "--check")["warnings"], "1 record waiting for an owner. To list them: kestrel list --waiting")
 	require.Equal(t, key, u.kestrel(2, "list", "--waiting").next()["key"])
@@ -41,11 +41,11 @@ func TestAnOperatorSeesWhatHappened(t *testing.T) {
 	require.Equal(t, []any{ownerName, "silent", []any{heirName}}, []any{told["controller"], told["cause"], told["heirs"]})
 	at, err := time.Parse(time.RFC3339, told["at"].(string))
 	require.NoError(t, err)
-	require.WithinDuration(t, killed, at, 4*time.Second)
+	require.WithinDuration(t, silenced, at, 4*time.Second)
 	require.GreaterOrEqual(t, number(t, told["took_ms"]), int64(4000))
 
 	t.Log("every node tells the same, also after all have crashed")
-	heir.signal(syscall.SIGKILL)
+	heir.signal(syscall.SIGSTOP)
 	for _, site := range u.Sites {
 		require.NoError(t, site.Restart())
 	}

@@ -118,8 +118,8 @@ func (c *connection) environment() []string {
 // guardCommand is the process that hold puts between itself and its program.
 func guardCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: supervise.GuardCommand, Hidden: true, Args: cobra.ExactArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error { return supervise.Guard(args[0], args[1]) },
+		Use: supervise.GuardCommand, Hidden: true, Args: cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error { return supervise.Guard(args[0], args[1], args[2:]...) },
 	}
 }
 

@@ -1614,8 +1614,10 @@ type Detach struct {
 	Attachment uint64                 `protobuf:"varint,1,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	IfIdle     bool                   `protobuf:"varint,2,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
 	// As in Drain.
-	Successor     uint64 `protobuf:"fixed64,3,opt,name=successor,proto3" json:"successor,omitempty"`
-	Delivered     uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Successor uint64 `protobuf:"fixed64,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	Delivered uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The session's process has ended, so this is a failover.
+	Crashed       bool `protobuf:"varint,5,opt,name=crashed,proto3" json:"crashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1676,6 +1678,13 @@ func (x *Detach) GetDelivered() uint64 {
 		return x.Delivered
 	}
 	return 0
+}
+
+func (x *Detach) GetCrashed() bool {
+	if x != nil {
+		return x.Crashed
+	}
+	return false
 }
 
 // Revoke recalls a lease, or with force ends it at once.
@@ -5912,14 +5921,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x0etotal_capacity\x18\x04 \x01(\rR\rtotalCapacity\x12\x12\n" +
 	"\x04read\x18\x05 \x01(\x04R\x04read\x12\x18\n" +
 	"\areclaim\x18\x06 \x01(\bR\areclaimB\v\n" +
-	"\t_capacity\"}\n" +
+	"\t_capacity\"\x97\x01\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\x04R\n" +
 	"attachment\x12\x17\n" +
 	"\aif_idle\x18\x02 \x01(\bR\x06ifIdle\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1c\n" +
-	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\"0\n" +
+	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x18\n" +
+	"\acrashed\x18\x05 \x01(\bR\acrashed\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x8f\x02\n" +

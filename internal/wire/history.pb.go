@@ -28,6 +28,8 @@ type Episode_Cause int32
 const (
 	// The session expired.
 	Episode_SILENT Episode_Cause = 0
+	// Its process was proved to have ended.
+	Episode_CRASHED Episode_Cause = 7
 	// The rest are planned. The session closed while it held records.
 	Episode_CLOSED   Episode_Cause = 1
 	Episode_DRAIN    Episode_Cause = 2
@@ -42,6 +44,7 @@ const (
 var (
 	Episode_Cause_name = map[int32]string{
 		0: "SILENT",
+		7: "CRASHED",
 		1: "CLOSED",
 		2: "DRAIN",
 		3: "FAILBACK",
@@ -51,6 +54,7 @@ var (
 	}
 	Episode_Cause_value = map[string]int32{
 		"SILENT":   0,
+		"CRASHED":  7,
 		"CLOSED":   1,
 		"DRAIN":    2,
 		"FAILBACK": 3,
@@ -290,7 +294,7 @@ var File_wire_history_proto protoreflect.FileDescriptor
 
 const file_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/history.proto\x12\fkestrel.wire\"\xaf\x04\n" +
+	"\x12wire/history.proto\x12\fkestrel.wire\"\xbc\x04\n" +
 	"\aEpisode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Episode.CauseR\x05cause\x12\x18\n" +
@@ -312,10 +316,11 @@ const file_wire_history_proto_rawDesc = "" +
 	"\rsilent_voters\x18\r \x01(\rR\fsilentVoters\x1a4\n" +
 	"\x04Heir\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\rR\arecords\"^\n" +
+	"\arecords\x18\x02 \x01(\rR\arecords\"k\n" +
 	"\x05Cause\x12\n" +
 	"\n" +
-	"\x06SILENT\x10\x00\x12\n" +
+	"\x06SILENT\x10\x00\x12\v\n" +
+	"\aCRASHED\x10\a\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x01\x12\t\n" +
 	"\x05DRAIN\x10\x02\x12\f\n" +

@@ -47,8 +47,15 @@ type guard struct {
 	failure string
 }
 
-// Guard is the guard's process, given its two arguments. It returns when nothing is left of the program.
-func Guard(ordersArgument, outcomesArgument string) error {
+// Guard is the guard's process, given its arguments. It returns when nothing is left of the program.
+func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) error {
+	for _, argument := range keptArguments {
+		kept, err := inherit(argument)
+		if err != nil {
+			return err
+		}
+		defer kept.Close()
+	}
 	from, err := inherit(ordersArgument)
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ func bequeath(file *os.File) (int, error) {
 	return unix.FcntlInt(file.Fd(), unix.F_DUPFD, firstPrivateFile)
 }
 
-// startGuard gives the guard its ends of the pipes, and names them in its arguments.
+// startGuard gives the guard its files, and names them in its arguments.
 func startGuard(guard *exec.Cmd, ends ...*os.File) error {
 	for _, end := range ends {
 		fd, err := bequeath(end)
@@ -54,7 +54,7 @@ func startGuard(guard *exec.Cmd, ends ...*os.File) error {
 	return guard.Start()
 }
 
-// inherit opens a pipe that [startGuard] has named, and keeps it from the program.
+// inherit opens a file that [startGuard] has named, and keeps it from the program.
 func inherit(argument string) (*os.File, error) {
 	var fd int
 	var stat unix.Stat_t

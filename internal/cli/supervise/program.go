@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/presence"
 )
 
 const (
@@ -95,7 +96,12 @@ func New(argv []string, environment ...string) (*Program, error) {
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}
 	guard.Env = append(os.Environ(), environment...)
-	if err := startGuard(guard, theirOrders, theirOutcomes); err != nil {
+	files := []*os.File{theirOrders, theirOutcomes}
+	if _, socket := presence.Own(); socket != nil {
+		// The holder's death must not pass for a crash while the program runs.
+		files = append(files, socket)
+	}
+	if err := startGuard(guard, files...); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the command's guard: %w", err), orders.Close(), outcomes.Close())
 	}
 	p := &Program{argv: argv, guard: guard.Process, gone: make(chan struct{}), orders: gob.NewEncoder(orders)}

@@ -50,7 +50,7 @@ func (e *event) takes(episode placedEpisode) bool {
 	if slices.ContainsFunc(e.episodes, func(known placedEpisode) bool { return known.cell == episode.cell }) {
 		return false
 	}
-	if e.cause == wire.Episode_SILENT {
+	if !e.cause.Planned() {
 		return episode.BeganMs-e.beganMs < sameFault.Milliseconds()
 	}
 	return episode.BeganMs-e.endedMs < lease.EpisodePause.Milliseconds()
@@ -75,7 +75,7 @@ func failovers(cells []census, fleet *topology.Topology, limit int, each bool) (
 	}
 	counts := map[bool]int{}
 	for _, e := range slices.Backward(events) {
-		if planned := e.cause != wire.Episode_SILENT; len(e.episodes) > 0 && counts[planned] < limit {
+		if planned := e.cause.Planned(); len(e.episodes) > 0 && counts[planned] < limit {
 			counts[planned]++
 			told = append(told, e.tell())
 		}
@@ -152,7 +152,7 @@ func wentDark(burst []*event, regionSites int) bool {
 func (e *event) tell() *kestrelv1.Failover {
 	told := &kestrelv1.Failover{
 		At: time.UnixMilli(e.beganMs).UTC().Format(timeFormat), Controller: e.episodes[0].Controller,
-		Cause: strings.ToLower(e.cause.String()), TookMs: uint32(min(e.endedMs-e.beganMs, 1<<32-1)), Planned: e.cause != wire.Episode_SILENT,
+		Cause: strings.ToLower(e.cause.String()), TookMs: uint32(min(e.endedMs-e.beganMs, 1<<32-1)), Planned: e.cause.Planned(),
 	}
 	heirs, controllers, cells := map[string]uint32{}, map[string]bool{}, map[string]bool{}
 	for _, episode := range e.episodes {
@@ -175,7 +175,7 @@ func (e *event) tell() *kestrelv1.Failover {
 }
 
 var causeWords = map[string]string{
-	"silent": "fell silent", causeDark: "went dark with its region", "closed": "closed", "drain": "was drained",
+	"silent": "fell silent", "crashed": "crashed", causeDark: "went dark with its region", "closed": "closed", "drain": "was drained",
 	"failback": "gave back", "handoff": "handed off", "request": "was asked", "revoke": "was revoked",
 }
 

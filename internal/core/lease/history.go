@@ -52,7 +52,7 @@ func (s *State) TakeFailoverTimes() []time.Duration {
 }
 
 func (h *history) kind(cause wire.Episode_Cause) (episodes *[]*episode, most int) {
-	if cause == wire.Episode_SILENT {
+	if !cause.Planned() {
 		return &h.failovers, maxFailovers
 	}
 	return &h.planned, maxPlannedMoves
@@ -76,15 +76,21 @@ func (s *State) beginEpisode(c *session, cause wire.Episode_Cause) *episode {
 
 // noteEnd begins the episode of a session that ends while it holds records. An expiry names the
 // session's silence. Entries of 0.3.0 leave no history: replicas replay different ones.
-func (s *State) noteEnd(c *session, expiry *wire.SessionRound) {
-	if c.records.Len() == 0 || s.legacy() {
+func (s *State) noteEnd(c *session, cause wire.Episode_Cause, expiry *wire.SessionRound) {
+	if c.records.Len() == 0 {
 		return
 	}
-	if expiry == nil {
-		c.episode = s.beginEpisode(c, wire.Episode_CLOSED)
-	} else {
-		e, ttl := s.beginEpisode(c, wire.Episode_SILENT), int64(c.Controller.TtlMs)
-		c.episode, e.SilentVoters = e, expiry.SilentVoters
+	if !cause.Planned() {
+		s.saved.Failovers++
+		s.saved.FailoverRecords += uint64(c.records.Len())
+	}
+	if s.legacy() {
+		return
+	}
+	c.episode = s.beginEpisode(c, cause)
+	if expiry != nil {
+		e, ttl := c.episode, int64(c.Controller.TtlMs)
+		e.SilentVoters = expiry.SilentVoters
 		e.BeganMs -= cmp.Or(int64(expiry.SilentMs), ttl)
 		// No heir may act before the old owner's time is up.
 		e.EndedMs = max(e.EndedMs, e.BeganMs+ttl)
@@ -147,7 +153,7 @@ func (s *State) notePlaced(r *record, heir *session) {
 		e.heir(heir.name).Records++
 	}
 	e.EndedMs = max(e.EndedMs, s.history.nowMs)
-	if e.countOut(); e.Waiting == 0 && e.Cause == wire.Episode_SILENT && len(e.Heirs) > 0 && len(s.history.took) < maxFailovers {
+	if e.countOut(); e.Waiting == 0 && !e.Cause.Planned() && len(e.Heirs) > 0 && len(s.history.took) < maxFailovers {
 		s.history.took = append(s.history.took, time.Duration(e.EndedMs-e.BeganMs)*time.Millisecond)
 	}
 }
@@ -227,7 +233,7 @@ func (h *history) find(number uint64) *episode {
 // endOf is the episode of an ended session, or nil.
 func (h *history) endOf(c *session) *episode {
 	for _, e := range slices.Concat(h.failovers, h.planned) {
-		if e.Session == uint64(c.id) && e.Attachment == c.Attachment && (e.Cause == wire.Episode_SILENT || e.Cause == wire.Episode_CLOSED) {
+		if e.Session == uint64(c.id) && e.Attachment == c.Attachment && (!e.Cause.Planned() || e.Cause == wire.Episode_CLOSED) {
 			return e
 		}
 	}

@@ -213,8 +213,13 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 		if detach.Successor != 0 && s.successorOf(c) == nil {
 			c.Successor, c.Chosen = detach.Successor, false
 		}
-		s.leaveTo(c)
-		s.noteEnd(c, nil)
+		if detach.Crashed {
+			s.noteEnd(c, wire.Episode_CRASHED, nil)
+			s.forward(c, s.sessions[s.Namesake(c.id, func(SessionID) bool { return true })])
+		} else {
+			s.leaveTo(c)
+			s.noteEnd(c, wire.Episode_CLOSED, nil)
+		}
 		moving := s.movedSince(c, detach.Delivered)
 		if s.end(c); !detach.IfIdle {
 			return &wire.Result{Moving: moving}

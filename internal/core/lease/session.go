@@ -221,11 +221,7 @@ func (s *State) inRound(named *wire.SessionRound) *session {
 func (s *State) expire(expired []*wire.SessionRound) {
 	for _, named := range expired {
 		if c := s.inRound(named); c != nil && !c.touchedSince(named) {
-			if held := c.records.Len(); held > 0 {
-				s.saved.Failovers++
-				s.saved.FailoverRecords += uint64(held)
-			}
-			s.noteEnd(c, named)
+			s.noteEnd(c, wire.Episode_SILENT, named)
 			s.forward(c, s.sessions[SessionID(named.Namesake)])
 			s.end(c)
 		}

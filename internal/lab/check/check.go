@@ -44,6 +44,8 @@ type Fault struct {
 	Healed history.Time `json:"healed"`
 	// The controllers of Silenced sites cannot reach a majority while others can: their records must move.
 	Silenced []int32 `json:"silenced,omitempty"`
+	// Crashed says that their processes were killed on machines that live.
+	Crashed bool `json:"crashed,omitempty"`
 	// Those of Excused sites may lose leases, and need not.
 	Excused []int32 `json:"excused,omitempty"`
 	// Stalled is how long cells then waited for an operator. Promise 3 needs a majority, so that time does not count.

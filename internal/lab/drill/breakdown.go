@@ -76,6 +76,13 @@ func (l *layout) breakDown(summary *check.Summary, milestones []milestone, workl
 		}
 		return times.Spread()
 	}
+	if fault.Crashed {
+		// Nobody waits for a TTL: one commit could end the session and deal its records.
+		return []Stage{
+			{"values delivered", summary.GrantGap.Spread(), millis(roundTrip)},
+			{"first write", summary.WriteGap.Spread(), millis(2 * roundTrip)},
+		}
+	}
 	ttl := cmp.Or(workload.TTL, limits.DefaultTTL)
 	// The last renewal may have left a whole period before the fault. A cell may deal early, but heirs must wait.
 	over := ttl - limits.RenewalPeriod + roundTrip

@@ -70,8 +70,8 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	return assignment.run(func(l *load.Load) error { return l.Follow(ctx, steps, json.NewEncoder(out)) })
 }
 
-// worker is the drill's side of a load process. Faults freeze it and never kill it: to the cluster
-// that is the same, but the history stays whole, and the controllers come back to try their fences.
+// worker is the drill's side of a load process. A machine's death freezes it: to the cluster that is
+// the same, and the controllers come back to try their fences.
 type worker struct {
 	Assignment
 	cmd     *exec.Cmd
@@ -79,6 +79,8 @@ type worker struct {
 	results chan error
 	latest  atomic.Pointer[load.Status]
 	exited  chan struct{}
+	// crashes says that its end is part of the drill.
+	crashes atomic.Bool
 }
 
 // startWorkers starts at least two load processes in each region, and keeps the victims apart.
@@ -132,7 +134,9 @@ func (d *Drill) startWorker(region int, name string, config load.Config) (*worke
 	d.processes, w.steps = append(d.processes, w), json.NewEncoder(in)
 	go func() {
 		w.listen(json.NewDecoder(out))
-		d.abort(errors.Join(fmt.Errorf("a load process ended; see %s", log.Name()), w.cmd.Wait()))
+		if err := w.cmd.Wait(); !w.crashes.Load() {
+			d.abort(errors.Join(fmt.Errorf("a load process ended; see %s", log.Name()), err))
+		}
 		close(w.exited)
 	}()
 	return w, w.steps.Encode(w.Assignment)

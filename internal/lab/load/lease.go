@@ -58,11 +58,11 @@ func (l *lease) begin(grant history.Op) {
 }
 
 // next starts the lease's next operation. The caller holds the mutex.
-func (l *lease) next(kind history.Kind, due history.Time) history.Op {
+func (l *lease) next(kind history.Kind, due history.Time, value uint64) history.Op {
 	l.sequence++
 	op := l.controller.load.begin(history.Op{
 		Kind: kind, Record: l.record, Controller: l.controller.id, Fence: uint64(l.Fence()),
-		Sequence: l.sequence, Due: due, Flags: steadyIf(due),
+		Sequence: l.sequence, Value: value, Due: due, Flags: steadyIf(due),
 	})
 	// The clock is read first, so the library vouched for the lease at Start or later.
 	if l.Err() == nil {
@@ -93,8 +93,7 @@ func (l *lease) put(due history.Time, done func(error)) bool {
 	defer scratchValues.Put(scratch)
 	value := load.Workload.newValue(*scratch)
 	*scratch = value
-	op := l.next(history.Write, due)
-	op.Value = hash(value)
+	op := l.next(history.Write, due, hash(value))
 	l.PutAsync(value, func(version uint64, err error) {
 		op.Version = version
 		load.end(op, err)
@@ -145,7 +144,7 @@ func (l *lease) giveUp(kind history.Kind, due history.Time, call func() error) b
 		return false
 	}
 	l.yielding = true
-	op := l.next(kind, due)
+	op := l.next(kind, due, 0)
 	l.mutex.Unlock()
 
 	err := call()
@@ -164,7 +163,7 @@ func (l *lease) recall() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.recalled == nil {
-		op := l.next(history.Release, 0)
+		op := l.next(history.Release, 0, 0)
 		l.yielding, l.recalled = true, &op
 	}
 }

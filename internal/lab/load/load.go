@@ -64,6 +64,8 @@ type Load struct {
 	traffic     sync.WaitGroup
 	// trouble is the first thing that the history cannot express.
 	trouble atomic.Pointer[error]
+	// unfinished is nil unless the load is doomed.
+	unfinished atomic.Pointer[unfinished]
 }
 
 // Status is a glimpse of a running load.
@@ -227,6 +229,9 @@ func (l *Load) begin(op history.Op) history.Op {
 	if op.Due == 0 {
 		op.Due = op.Start
 	}
+	if u := l.unfinished.Load(); u != nil {
+		u.add(op)
+	}
 	return op
 }
 
@@ -241,6 +246,12 @@ func (l *Load) end(op history.Op, err error) {
 		op.Outcome = history.Refused
 	default:
 		op.Outcome = history.Unknown
+	}
+	if u := l.unfinished.Load(); u != nil {
+		// A crash must find the operation either unfinished or in the history.
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		delete(u.ops, identity(op))
 	}
 	l.history.Add(op)
 	l.busy.Add(-1)

@@ -17,6 +17,8 @@ const (
 	SetUp        Step = "set up"
 	StartTraffic Step = "start traffic"
 	Drain        Step = "drain"
+	Doom         Step = "doom"
+	Crash        Step = "crash"
 	Settle       Step = "settle"
 	TryOldFences Step = "try old fences"
 	StopTraffic  Step = "stop traffic"
@@ -31,15 +33,19 @@ const (
 	stepTimePerRecord = 200 * time.Microsecond
 )
 
-// Order is a step or a flood.
+// Order is a step, a flood, or a restart after the crash that left the named history.
 type Order struct {
 	Step  Step   `json:"step,omitempty"`
 	Flood *Flood `json:"flood,omitempty"`
+	After string `json:"after,omitempty"`
 }
 
 func (l *Load) obey(ctx context.Context, order Order) error {
 	if order.Flood != nil {
 		return l.flood(ctx, *order.Flood)
+	}
+	if order.After != "" {
+		return l.restart(ctx, order.After)
 	}
 	return l.doWithin(ctx, order.Step, l.stepLimit())
 }
@@ -53,7 +59,7 @@ func (l *Load) doWithin(ctx context.Context, step Step, limit time.Duration) err
 	defer cancel()
 	do, known := map[Step]func(context.Context) error{
 		SetUp: l.SetUp, Drain: l.Drain, Settle: l.Settle, TryOldFences: l.TryOldFences,
-		StopTraffic: l.StopTraffic, ReadBack: l.ReadBack, Finish: l.Finish,
+		StopTraffic: l.StopTraffic, ReadBack: l.ReadBack, Finish: l.Finish, Doom: l.doom, Crash: l.crash,
 		StartTraffic: func(context.Context) error { l.StartTraffic(); return nil },
 	}[step]
 	if !known {

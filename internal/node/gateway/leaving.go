@@ -39,30 +39,40 @@ func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessi
 	if err != nil {
 		return nil, err
 	}
+	if err := g.closeSession(ctx, s, request.Crashed); err != nil {
+		return nil, failf(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
+	}
+	return &kestrelv1.CloseSessionResponse{}, nil
+}
+
+// closeSession ends a session in all its cells. One that has crashed has no successor, as if it had expired.
+func (g *Server) closeSession(ctx context.Context, s *session, crashed bool) (err error) {
 	ctx, cancel := bound(ctx)
 	defer cancel()
-	// Without a name there is no error.
-	successor, _ := g.prepareSuccessor(ctx, s, "", s.holdings().cells())
+	successorIn := func(cells []group.ID) (successor uint64) {
+		if !crashed {
+			// Without a name there is no error.
+			successor, _ = g.prepareSuccessor(ctx, s, "", cells)
+		}
+		return successor
+	}
+	successor := successorIn(s.holdings().cells())
 	held := s.holdings()
 	g.forget(s)
 	g.changed.notify()
 	for {
 		left, detachErr := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
 			op, at := s.who.operation(), held.cursors[cell]
-			op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: at.Attachment, Successor: successor, Delivered: at.Position}}
+			op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: at.Attachment, Successor: successor, Delivered: at.Position, Crashed: crashed}}
 			return op
 		})
 		var followErr error
 		held, followErr = g.followHomes(ctx, s, append(held.moving, left.Moving...))
 		if err = errors.Join(err, detachErr, followErr); len(held.cursors) == 0 {
-			break
+			return err
 		}
-		successor, _ = g.prepareSuccessor(ctx, s, "", held.cells())
+		successor = successorIn(held.cells())
 	}
-	if err != nil {
-		return nil, failf(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
-	}
-	return &kestrelv1.CloseSessionResponse{}, nil
 }
 
 // followHomes waits until homes are served again, and finds a closed session's attachments there.

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/presence"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -89,6 +90,8 @@ type session struct {
 	mu        sync.Mutex
 	closed    bool
 	renewedAt time.Time
+	// presence is that of the controller's process, if it shares this node's machine and is served here.
+	presence presence.Name
 	// dismissed says that the client has been told that the node is stopping.
 	dismissed bool
 	links     map[group.ID]*link
@@ -155,6 +158,9 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	defer s.unlock()
 	s.renewedAt, s.capacity, s.draining = time.Now(), int(request.Capacity), request.Draining
 	s.guest.Store(request.Guest)
+	if s.presence = nil; !request.Guest {
+		s.presence = localPresence(request.Presence)
+	}
 	s.opening.Store(rand.Uint64() | 1)
 	// Renewals from before the session left would date this opening too early.
 	s.renewal.Store(0)
