@@ -13,15 +13,16 @@ build:
 release:
 	packaging/release.sh
 
+PLUGINS = --plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) \
+	--plugin=protoc-gen-go-grpc=$$(go tool -n protoc-gen-go-grpc) \
+	--plugin=protoc-gen-go-vtproto=$$(go tool -modfile=proto/tools.mod -n protoc-gen-go-vtproto) \
+	--go_out=module=$(MODULE):. --go-grpc_out=module=$(MODULE):. \
+	--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size+pool:.
+
 # Needs protoc; the plugins are tools of the Go module, and of proto/tools.mod.
 generate:
-	protoc -I proto \
-		--plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) \
-		--plugin=protoc-gen-go-grpc=$$(go tool -n protoc-gen-go-grpc) \
-		--plugin=protoc-gen-go-vtproto=$$(go tool -modfile=proto/tools.mod -n protoc-gen-go-vtproto) \
-		--go_out=module=$(MODULE):. --go-grpc_out=module=$(MODULE):. \
-		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size+pool:. \
-		$(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)
+	protoc -I proto $(PLUGINS) $(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)
+	protoc $(PLUGINS) experiments/relays/wire/relays.proto
 
 # `make fixture RELEASE=0.6.0` writes a release's data folder and backup, which later releases' tests open.
 fixture:

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/kestrel/internal/lab/renewalsim"
+	"example.com/kestrel/experiments/renewalsim"
 )
 
 // measured is a whole number of rounds of touches.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/experiments/relays"
+	"example.com/kestrel/experiments/relays/wire"
+	"example.com/kestrel/experiments/renewalsim"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
-	"example.com/kestrel/internal/core/liveness"
-	"example.com/kestrel/internal/lab/renewalsim"
 	"example.com/kestrel/internal/shared/limits"
-	"example.com/kestrel/internal/wire"
 )
 
 // samples are times that matter to a TTL.
@@ -25,7 +25,7 @@ type samples struct {
 }
 
 type hearing struct {
-	voter   *liveness.Voter
+	voter   *relays.Voter
 	session lease.SessionID
 }
 
@@ -37,7 +37,7 @@ type watch struct {
 
 func newWatch(fleet *renewalsim.Fleet) *watch {
 	w := &watch{into: &samples{}, heardAt: map[hearing]time.Duration{}}
-	fleet.Heard = func(_ *renewalsim.Site, cell group.ID, voter *liveness.Voter) {
+	fleet.Heard = func(_ *renewalsim.Site, cell group.ID, voter *relays.Voter) {
 		fleet.Cell(cell).Sessions(func(session lease.Session) bool {
 			if key := (hearing{voter, session.ID}); voter.HeardWithin(session.ID, 0) {
 				w.into.silence, w.heardAt[key] = append(w.into.silence, fleet.Now-w.heardAt[key]), fleet.Now
@@ -56,7 +56,7 @@ func newWatch(fleet *renewalsim.Fleet) *watch {
 
 // lastFromAfar returns, for each voter that stopped hearing sessions at a split, when it heard the last.
 func (w *watch) lastFromAfar(fleet *renewalsim.Fleet, splitAt time.Duration) []time.Duration {
-	last := map[*liveness.Voter]time.Duration{}
+	last := map[*relays.Voter]time.Duration{}
 	for key, at := range w.heardAt {
 		if old, found := last[key.voter]; at < fleet.Now-time.Second/2 && (!found || at-splitAt > old) {
 			last[key.voter] = at - splitAt

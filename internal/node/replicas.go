@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/host"
 	"example.com/kestrel/internal/wire"
@@ -19,25 +16,15 @@ import (
 // resignTimeout bounds the wait for other voters to take over a stopping node's leaderships.
 const resignTimeout = 3 * time.Second
 
-// permitsVariable is a temporary switch, which must be the same at all nodes: "shadow" runs package permit beside the
-// relays and counts where they differ, and "obeyed" runs it alone. It gains a liveness with no relay whose lateness could
-// evict others, and no work that grows when late. It is off because some partial failures still take over 15 s with it.
-// Turn it on to finish that work, and delete it with the relays once every case passes. See journal/permits.md.
-const permitsVariable = "KESTREL_PERMITS"
-
 // startReplicas runs the replicas that the disk holds, and any that their groups ask for later.
 func (n *Node) startReplicas() (err error) {
-	permits, err := permit.ParseMode(os.Getenv(permitsVariable))
-	if err != nil {
-		return fmt.Errorf("%s: %w", permitsVariable, err)
-	}
 	network := &heldNetwork{Network: n.Network}
 	n.Host, err = host.New(host.Config{
 		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, DurableMarkDir: n.Config.DurableMarkDir, Network: network,
 		Topology: n.Topology, Roster: n.Routes, Retired: n.retired, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
 		Mapped:    func(id group.ID) *wire.Quorum { return n.Maps.Atlas().Quorum(id) },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, Founds: n.genesis.Awaits, LeastVoters: n.origin.leastVoters,
-		Permits: permits, Submit: n.Caller.Submit, Backlog: n.transport.Backlog,
+		Submit: n.Caller.Submit, Backlog: n.transport.Backlog,
 	})
 	if err != nil {
 		return err

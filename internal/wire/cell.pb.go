@@ -370,10 +370,7 @@ type Command struct {
 	// Replaces SavedCell.shortage.
 	Shortage *Shortage `protobuf:"bytes,7,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// Owners that are cut off. Whoever could get their records is sent a page as large as a grant of them.
-	CheckHeirsOf []uint64 `protobuf:"fixed64,8,rep,packed,name=check_heirs_of,json=checkHeirsOf,proto3" json:"check_heirs_of,omitempty"`
-	// Sessions of which a majority of the voters has warned. What was acknowledged up to the end of the round
-	// is believed for no longer than their TTL less silent_ms.
-	Lapsing       []*SessionRound `protobuf:"bytes,9,rep,name=lapsing,proto3" json:"lapsing,omitempty"`
+	CheckHeirsOf  []uint64 `protobuf:"fixed64,8,rep,packed,name=check_heirs_of,json=checkHeirsOf,proto3" json:"check_heirs_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,13 +457,6 @@ func (x *Command) GetShortage() *Shortage {
 func (x *Command) GetCheckHeirsOf() []uint64 {
 	if x != nil {
 		return x.CheckHeirsOf
-	}
-	return nil
-}
-
-func (x *Command) GetLapsing() []*SessionRound {
-	if x != nil {
-		return x.Lapsing
 	}
 	return nil
 }
@@ -5801,7 +5791,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\"\xa9\x03\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\"\xf9\x02\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -5812,8 +5802,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04deal\x18\x05 \x01(\v2\x12.kestrel.wire.DealR\x04deal\x12.\n" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
 	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12$\n" +
-	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\x124\n" +
-	"\alapsing\x18\t \x03(\v2\x1a.kestrel.wire.SessionRoundR\alapsing\"\xb8\a\n" +
+	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOfJ\x04\b\t\x10\n" +
+	"\"\xb8\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -6471,88 +6461,87 @@ var file_wire_cell_proto_depIdxs = []int32{
 	40, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	41, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
 	55, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	39, // 6: kestrel.wire.Command.lapsing:type_name -> kestrel.wire.SessionRound
-	7,  // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
-	10, // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
-	12, // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
-	13, // 10: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
-	14, // 11: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
-	15, // 12: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
-	16, // 13: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
-	17, // 14: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	19, // 15: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	21, // 16: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	20, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
-	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
-	18, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	56, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	57, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
-	8,  // 22: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 23: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 24: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 25: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17, // 26: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,  // 27: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	36, // 28: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	23, // 29: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 30: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	24, // 31: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	35, // 32: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	35, // 33: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	24, // 34: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	58, // 35: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	2,  // 36: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	26, // 37: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	27, // 38: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	28, // 39: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	29, // 40: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	30, // 41: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	59, // 42: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	17, // 43: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,  // 44: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	35, // 45: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	32, // 46: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	24, // 47: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	33, // 48: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	34, // 49: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	36, // 50: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	60, // 51: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	3,  // 52: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	32, // 53: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 54: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	23, // 55: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	35, // 56: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	51, // 57: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	50, // 58: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	61, // 59: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	49, // 60: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	4,  // 61: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	43, // 62: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	38, // 63: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	37, // 64: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	39, // 65: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	60, // 66: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	9,  // 67: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 68: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 69: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	42, // 70: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	42, // 71: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	44, // 72: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 73: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	54, // 74: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	55, // 75: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 76: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 77: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	48, // 78: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 79: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	52, // 80: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 81: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 82: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
+	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
+	12, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
+	13, // 9: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
+	14, // 10: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
+	15, // 11: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
+	16, // 12: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
+	17, // 13: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
+	19, // 14: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	21, // 15: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	20, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	11, // 17: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
+	18, // 18: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
+	56, // 19: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	57, // 20: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	8,  // 21: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 22: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 23: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 24: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17, // 25: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,  // 26: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	36, // 27: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	23, // 28: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 29: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	24, // 30: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	35, // 31: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	35, // 32: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	24, // 33: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	58, // 34: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	2,  // 35: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	26, // 36: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	27, // 37: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	28, // 38: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	29, // 39: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	30, // 40: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	59, // 41: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	17, // 42: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,  // 43: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	35, // 44: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	32, // 45: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	24, // 46: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	33, // 47: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	34, // 48: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	36, // 49: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	60, // 50: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	3,  // 51: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	32, // 52: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 53: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	23, // 54: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	35, // 55: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	51, // 56: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	50, // 57: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	61, // 58: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	49, // 59: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	4,  // 60: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	43, // 61: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	38, // 62: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	37, // 63: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	39, // 64: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	60, // 65: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	9,  // 66: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 67: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 68: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	42, // 69: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	42, // 70: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	44, // 71: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 72: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	54, // 73: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	55, // 74: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 75: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 76: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	48, // 77: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 78: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	52, // 79: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 80: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 81: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }

@@ -52,18 +52,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Lapsing) > 0 {
-		for iNdEx := len(m.Lapsing) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lapsing[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x4a
-		}
-	}
 	if len(m.CheckHeirsOf) > 0 {
 		for iNdEx := len(m.CheckHeirsOf) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -5263,17 +5251,12 @@ func (m *Command) ResetVT() {
 		}
 		f3 := m.Recalls[:0]
 		f4 := m.CheckHeirsOf[:0]
-		for _, mm := range m.Lapsing {
-			mm.Reset()
-		}
-		f5 := m.Lapsing[:0]
 		m.Reset()
 		m.Operations = f0
 		m.Expire = f1
 		m.Keep = f2
 		m.Recalls = f3
 		m.CheckHeirsOf = f4
-		m.Lapsing = f5
 	}
 }
 func (m *Command) ReturnToVTPool() {
@@ -5378,12 +5361,6 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if len(m.CheckHeirsOf) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CheckHeirsOf)*8)) + len(m.CheckHeirsOf)*8
-	}
-	if len(m.Lapsing) > 0 {
-		for _, e := range m.Lapsing {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7852,47 +7829,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckHeirsOf", wireType)
 			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lapsing", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.Lapsing) == cap(m.Lapsing) {
-				m.Lapsing = append(m.Lapsing, &SessionRound{})
-			} else {
-				m.Lapsing = m.Lapsing[:len(m.Lapsing)+1]
-				if m.Lapsing[len(m.Lapsing)-1] == nil {
-					m.Lapsing[len(m.Lapsing)-1] = &SessionRound{}
-				}
-			}
-			if err := m.Lapsing[len(m.Lapsing)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20473,47 +20409,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckHeirsOf", wireType)
 			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lapsing", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.Lapsing) == cap(m.Lapsing) {
-				m.Lapsing = append(m.Lapsing, &SessionRound{})
-			} else {
-				m.Lapsing = m.Lapsing[:len(m.Lapsing)+1]
-				if m.Lapsing[len(m.Lapsing)-1] == nil {
-					m.Lapsing[len(m.Lapsing)-1] = &SessionRound{}
-				}
-			}
-			if err := m.Lapsing[len(m.Lapsing)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

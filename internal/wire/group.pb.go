@@ -218,9 +218,7 @@ type Envelope struct {
 	SnapshotRequest  *SnapshotRequest       `protobuf:"bytes,7,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
 	SnapshotChunk    *SnapshotChunk         `protobuf:"bytes,8,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	// Tells a site that the membership at this log index does not name it.
-	DismissedAt uint64   `protobuf:"varint,9,opt,name=dismissed_at,json=dismissedAt,proto3" json:"dismissed_at,omitempty"`
-	Digest      *Digest  `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
-	Silence     *Silence `protobuf:"bytes,11,opt,name=silence,proto3" json:"silence,omitempty"`
+	DismissedAt uint64 `protobuf:"varint,9,opt,name=dismissed_at,json=dismissedAt,proto3" json:"dismissed_at,omitempty"`
 	// With dismissed_at: how far the sender has applied the log.
 	Tombstone    *Tombstone     `protobuf:"bytes,12,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	Consignments []*Consignment `protobuf:"bytes,13,rep,name=consignments,proto3" json:"consignments,omitempty"`
@@ -328,20 +326,6 @@ func (x *Envelope) GetDismissedAt() uint64 {
 		return x.DismissedAt
 	}
 	return 0
-}
-
-func (x *Envelope) GetDigest() *Digest {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *Envelope) GetSilence() *Silence {
-	if x != nil {
-		return x.Silence
-	}
-	return nil
 }
 
 func (x *Envelope) GetTombstone() *Tombstone {
@@ -1178,10 +1162,8 @@ type ReplicaStatus struct {
 	// Why the group should not grow, as this replica sees its voters.
 	Shortage *Shortage `protobuf:"bytes,23,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// The cell's records are changing owners after an expiry, or are about to.
-	FailingOver bool `protobuf:"varint,24,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
-	// From a leader: an owner has gone unheard, and a move of its home would put off its expiry.
-	ExpiryNear bool  `protobuf:"varint,40,opt,name=expiry_near,json=expiryNear,proto3" json:"expiry_near,omitempty"`
-	Trust      Trust `protobuf:"varint,41,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
+	FailingOver bool  `protobuf:"varint,24,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
+	Trust       Trust `protobuf:"varint,41,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
 	// The replica is behind its leader, or has no room for more of the log.
 	Lagging bool `protobuf:"varint,42,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The replica has state, but its disk is known to lack writes that the site has acknowledged.
@@ -1323,13 +1305,6 @@ func (x *ReplicaStatus) GetShortage() *Shortage {
 func (x *ReplicaStatus) GetFailingOver() bool {
 	if x != nil {
 		return x.FailingOver
-	}
-	return false
-}
-
-func (x *ReplicaStatus) GetExpiryNear() bool {
-	if x != nil {
-		return x.ExpiryNear
 	}
 	return false
 }
@@ -2772,9 +2747,7 @@ type Proposal struct {
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The entry counts only if it was appended in this term, so a proposer that sees a later term
 	// knows that its proposal is lost.
-	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// A replica acknowledges no renewal while it holds a barrier that it has not applied.
-	Barrier bool           `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Term    uint64         `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Desired *DesiredVoters `protobuf:"bytes,5,opt,name=desired,proto3" json:"desired,omitempty"`
 	Command []byte         `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	// Which meaning the command has: a replica.Format.
@@ -2836,13 +2809,6 @@ func (x *Proposal) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
-}
-
-func (x *Proposal) GetBarrier() bool {
-	if x != nil {
-		return x.Barrier
-	}
-	return false
 }
 
 func (x *Proposal) GetDesired() *DesiredVoters {
@@ -3267,7 +3233,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x13wire/liveness.proto\"\x93\a\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xb4\x06\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -3277,10 +3243,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06pledge\x18\x06 \x01(\v2\x14.kestrel.wire.PledgeR\x06pledge\x12H\n" +
 	"\x10snapshot_request\x18\a \x01(\v2\x1d.kestrel.wire.SnapshotRequestR\x0fsnapshotRequest\x12B\n" +
 	"\x0esnapshot_chunk\x18\b \x01(\v2\x1b.kestrel.wire.SnapshotChunkR\rsnapshotChunk\x12!\n" +
-	"\fdismissed_at\x18\t \x01(\x04R\vdismissedAt\x12,\n" +
-	"\x06digest\x18\n" +
-	" \x01(\v2\x14.kestrel.wire.DigestR\x06digest\x12/\n" +
-	"\asilence\x18\v \x01(\v2\x15.kestrel.wire.SilenceR\asilence\x125\n" +
+	"\fdismissed_at\x18\t \x01(\x04R\vdismissedAt\x125\n" +
 	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\x12=\n" +
 	"\fconsignments\x18\r \x03(\v2\x19.kestrel.wire.ConsignmentR\fconsignments\x12\x1c\n" +
 	"\tunordered\x18\x0e \x01(\bR\tunordered\x12,\n" +
@@ -3368,7 +3331,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xe8\a\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xc7\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3384,9 +3347,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"last_index\x18\x15 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\aopening\x18\x16 \x01(\bR\aopening\x122\n" +
 	"\bshortage\x18\x17 \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12!\n" +
-	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x12\x1f\n" +
-	"\vexpiry_near\x18( \x01(\bR\n" +
-	"expiryNear\x12)\n" +
+	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x12)\n" +
 	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x18\n" +
 	"\alagging\x18* \x01(\bR\alagging\x12\x1c\n" +
 	"\tforgetful\x18+ \x01(\bR\tforgetful\x12 \n" +
@@ -3550,17 +3511,16 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tHighWater\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineage\"\xff\x01\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineage\"\xeb\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\abarrier\x18\x04 \x01(\bR\abarrier\x125\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x125\n" +
 	"\adesired\x18\x05 \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12\x18\n" +
 	"\acommand\x18\x06 \x01(\fR\acommand\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x13\n" +
 	"\x05at_ms\x18\b \x01(\x03R\x04atMs\x12\x17\n" +
-	"\ahold_us\x18( \x01(\x04R\x06holdUs\"\xa4\x02\n" +
+	"\ahold_us\x18( \x01(\x04R\x06holdUsJ\x04\b\x04\x10\x05\"\xa4\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -3640,9 +3600,7 @@ var file_wire_group_proto_goTypes = []any{
 	(*Entry)(nil),              // 27: kestrel.wire.Entry
 	(*LogRecord)(nil),          // 28: kestrel.wire.LogRecord
 	(*ReplicaStatus_Peer)(nil), // 29: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 30: kestrel.wire.Digest
-	(*Silence)(nil),            // 31: kestrel.wire.Silence
-	(*Withdrawal)(nil),         // 32: kestrel.wire.Withdrawal
+	(*Withdrawal)(nil),         // 30: kestrel.wire.Withdrawal
 }
 var file_wire_group_proto_depIdxs = []int32{
 	26, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
@@ -3652,45 +3610,43 @@ var file_wire_group_proto_depIdxs = []int32{
 	17, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
 	18, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
 	19, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	30, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	31, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	7,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	6,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
-	5,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
-	4,  // 12: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	32, // 13: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
-	26, // 14: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	10, // 15: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	18, // 16: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	1,  // 17: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	11, // 18: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	10, // 19: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	29, // 20: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	15, // 21: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 22: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	15, // 23: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 24: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	13, // 25: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	24, // 26: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	14, // 27: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	2,  // 28: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 29: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	22, // 30: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	20, // 31: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	10, // 32: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	4,  // 33: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	21, // 34: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	4,  // 35: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	24, // 36: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	10, // 37: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	27, // 38: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	23, // 39: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	27, // 40: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	7,  // 7: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	6,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	5,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
+	4,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
+	30, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
+	26, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	10, // 13: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	18, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	1,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	11, // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	10, // 17: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	29, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	15, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	15, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 22: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	13, // 23: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	24, // 24: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	14, // 25: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	2,  // 26: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 27: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	22, // 28: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	20, // 29: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	10, // 30: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	4,  // 31: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	21, // 32: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	4,  // 33: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	24, // 34: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	10, // 35: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	27, // 36: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	23, // 37: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	27, // 38: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -3699,7 +3655,6 @@ func file_wire_group_proto_init() {
 		return
 	}
 	file_wire_permit_proto_init()
-	file_wire_liveness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

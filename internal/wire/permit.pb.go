@@ -358,6 +358,148 @@ func (x *Withdrawal) GetBlocked() bool {
 	return false
 }
 
+// RenewalMessage is the payload of a datagram between a node and a sponsor.
+type RenewalMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sponsor       *SponsorMessage        `protobuf:"bytes,1,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewalMessage) Reset() {
+	*x = RenewalMessage{}
+	mi := &file_wire_permit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewalMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewalMessage) ProtoMessage() {}
+
+func (x *RenewalMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_permit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewalMessage.ProtoReflect.Descriptor instead.
+func (*RenewalMessage) Descriptor() ([]byte, []int) {
+	return file_wire_permit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RenewalMessage) GetSponsor() *SponsorMessage {
+	if x != nil {
+		return x.Sponsor
+	}
+	return nil
+}
+
+// Confirmation is what a node's holder tells its gateway of one session in one cell.
+type Confirmation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Cell    uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The highest renewal that a permit under this attachment covers.
+	Attachment uint64 `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Sequence   uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The newest position in the session's stream of grants.
+	Newest uint64 `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The sequence extends no lease until the stream has been read up to this position.
+	Barrier uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// Every attachment made at or before this log index has ended.
+	GoneAt        uint64 `protobuf:"varint,7,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_wire_permit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_permit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_wire_permit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Confirmation) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Confirmation) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Confirmation) GetAttachment() uint64 {
+	if x != nil {
+		return x.Attachment
+	}
+	return 0
+}
+
+func (x *Confirmation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Confirmation) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Confirmation) GetBarrier() uint64 {
+	if x != nil {
+		return x.Barrier
+	}
+	return 0
+}
+
+func (x *Confirmation) GetGoneAt() uint64 {
+	if x != nil {
+		return x.GoneAt
+	}
+	return 0
+}
+
 type Touch_Session struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -376,7 +518,7 @@ type Touch_Session struct {
 
 func (x *Touch_Session) Reset() {
 	*x = Touch_Session{}
-	mi := &file_wire_permit_proto_msgTypes[4]
+	mi := &file_wire_permit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +530,7 @@ func (x *Touch_Session) String() string {
 func (*Touch_Session) ProtoMessage() {}
 
 func (x *Touch_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[4]
+	mi := &file_wire_permit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +629,19 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\bsupports\x18\x02 \x03(\x06R\bsupports\x12\x17\n" +
 	"\aleft_us\x18\x03 \x03(\rR\x06leftUs\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\bR\awarning\x12\x18\n" +
-	"\ablocked\x18\x05 \x01(\bR\ablockedB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\ablocked\x18\x05 \x01(\bR\ablocked\"H\n" +
+	"\x0eRenewalMessage\x126\n" +
+	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\"\xc3\x01\n" +
+	"\fConfirmation\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x03 \x01(\x04R\n" +
+	"attachment\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06newest\x18\x05 \x01(\x04R\x06newest\x12\x18\n" +
+	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12\x17\n" +
+	"\agone_at\x18\a \x01(\x04R\x06goneAtB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_permit_proto_rawDescOnce sync.Once
@@ -501,21 +655,24 @@ func file_wire_permit_proto_rawDescGZIP() []byte {
 	return file_wire_permit_proto_rawDescData
 }
 
-var file_wire_permit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_permit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_permit_proto_goTypes = []any{
 	(*Touch)(nil),          // 0: kestrel.wire.Touch
 	(*Touched)(nil),        // 1: kestrel.wire.Touched
 	(*SponsorMessage)(nil), // 2: kestrel.wire.SponsorMessage
 	(*Withdrawal)(nil),     // 3: kestrel.wire.Withdrawal
-	(*Touch_Session)(nil),  // 4: kestrel.wire.Touch.Session
+	(*RenewalMessage)(nil), // 4: kestrel.wire.RenewalMessage
+	(*Confirmation)(nil),   // 5: kestrel.wire.Confirmation
+	(*Touch_Session)(nil),  // 6: kestrel.wire.Touch.Session
 }
 var file_wire_permit_proto_depIdxs = []int32{
-	4, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
+	2, // 1: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_wire_permit_proto_init() }
@@ -529,7 +686,7 @@ func file_wire_permit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_permit_proto_rawDesc), len(file_wire_permit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

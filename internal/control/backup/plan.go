@@ -14,13 +14,13 @@ import (
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
 // goneAfter is the least silence of a voter that is to count as gone. It outlasts every lease.
-const goneAfter = limits.MaximumTTL + 2*time.Second
+const goneAfter = (permit.Longest/time.Second + 1) * time.Second
 
 // PlanRecovery says what the recovery of some cells would save and lose. It waits out the vigil if ctx leaves time for that.
 func (k *Keeper) PlanRecovery(ctx context.Context, request *kestrelv1.PlanRecoveryRequest) (*kestrelv1.RecoveryPlan, error) {

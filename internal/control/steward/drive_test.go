@@ -33,9 +33,7 @@ type lossyCell struct {
 	values map[string][]byte
 	index  uint64
 	intake stream.Intake
-	// The replica says that it does not lead until then.
-	ledFrom time.Time
-	lose    func(*wire.MoveStep) (request, reply bool)
+	lose   func(*wire.MoveStep) (request, reply bool)
 }
 
 func (c *lossyCell) Get(key string) ([]byte, bool) {
@@ -55,7 +53,7 @@ func serveCell(t *testing.T, network transport.Network, site string) *lossyCell 
 		require.NoError(t, envelope.UnmarshalVT(payload))
 		require.NoError(t, command.UnmarshalVT(envelope.Request.Command))
 		reply := stream.Refusal(envelope, wire.Reply_OK)
-		reply.Leader, reply.Term, reply.Status = site, 1, &wire.ReplicaStatus{Standing: true, Leading: !time.Now().Before(c.ledFrom)}
+		reply.Leader, reply.Term, reply.Status = site, 1, &wire.ReplicaStatus{Standing: true, Leading: true}
 		var loseRequest, loseReply bool
 		if len(command.Operations) > 0 && c.lose != nil {
 			loseRequest, loseReply = c.lose(command.Operations[0].GetMove())

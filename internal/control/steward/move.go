@@ -11,7 +11,6 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/route"
-	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -20,8 +19,6 @@ const (
 	outcomePeriod = 100 * time.Millisecond
 	// slackPatience is how long a move waits for its target to have a leader and a voter to spare.
 	slackPatience = 2 * time.Second
-	// ownerPatience is how long a move waits for owners to expire.
-	ownerPatience = limits.MaximumTTL + slackPatience
 	// Before a home is frozen, the connections that will carry it get so much padding, and so many
 	// round trips to send it, but no more than longestWarming.
 	warmBytes      = 4 << 20
@@ -86,22 +83,18 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 }
 
 // readyMove does what comes before a freeze, and returns the status of the target's leader. That takes
-// seconds, so the target is looked at again at the end. It waits a while for unheard owners to
-// expire, since a home's new cell times afresh all but those that the log has noted as lapsing.
+// seconds, so the target is looked at again at the end.
 func (s *Steward) readyMove(ctx context.Context, from group.ID, to *wire.Quorum) (*wire.ReplicaStatus, error) {
 	target, err := s.fitTarget(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	live := s.prepare(ctx, from, target)
-	for deadline := time.Now().Add(ownerPatience); live; _, live = pause(ctx, outcomePeriod, nil) {
-		target, err = s.fitTarget(ctx, to)
-		if ctx.Err() == nil && (err != nil || time.Now().After(deadline) || s.allHeard(ctx, from)) {
+	if s.prepare(ctx, from, target) {
+		if target, err = s.fitTarget(ctx, to); ctx.Err() == nil {
 			return target, err
 		}
 	}
-	return nil, fmt.Errorf("%w: the time ran out before the move began; it waits up to %v while an owner in %v is silent or cut off",
-		route.ErrRefused, ownerPatience, from)
+	return nil, fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
 }
 
 func (s *Steward) fitTarget(ctx context.Context, to *wire.Quorum) (*wire.ReplicaStatus, error) {
@@ -173,10 +166,4 @@ func (s *Steward) homeState(ctx context.Context, cell group.ID, home string) (*w
 		return nil, fmt.Errorf("%w: %v does not know home %s", route.ErrRefused, cell, home)
 	}
 	return stats.Homes[at], nil
-}
-
-// allHeard reports whether a cell's leader hears every owner.
-func (s *Steward) allHeard(ctx context.Context, cell group.ID) bool {
-	response, err := s.Caller.Call(ctx, route.Request{Group: cell, Body: &wire.Request{}})
-	return err == nil && response.Status.GetLeading() && !response.Status.ExpiryNear
 }

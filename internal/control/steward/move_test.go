@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,8 +17,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// prepareMove has a source that finds its leader after 5 s. Its target stops answering once silent says so.
-func prepareMove(t *testing.T, silent func(warmed bool) bool) (ready func(context.Context) error, ledFrom time.Time) {
+// prepareMove has a target that stops answering once silent says so.
+func prepareMove(t *testing.T, silent func(warmed bool) bool) (ready func(context.Context) error) {
 	hub, base, table := transporttest.NewHub(), topologytest.Reference(2, 1), route.NewTable()
 	t.Cleanup(hub.Close)
 	var warmed atomic.Bool
@@ -40,8 +39,7 @@ func prepareMove(t *testing.T, silent func(warmed bool) bool) (ready func(contex
 	voters := []*wire.ReplicaStatus_Peer{{Site: "r1-s0", Voter: true, Standing: true}}
 	prober(hub.Join("r1-s0"), &wire.ReplicaStatus{Group: target.Group, Leading: true, Leader: "r1-s0", Peers: voters})
 	network, layout := hub.Join("r0-s0"), func() *topology.Topology { return base }
-	source := serveCell(t, network, "r0-s0")
-	source.ledFrom = time.Now().Add(5 * time.Second)
+	serveCell(t, network, "r0-s0")
 	table.Learn(firstCell, []string{"r0-s0"}, 0)
 	caller := route.NewCaller(route.Config{Site: "r0-s0", Network: network, Topology: layout, Table: table})
 	t.Cleanup(caller.Close)
@@ -51,18 +49,17 @@ func prepareMove(t *testing.T, silent func(warmed bool) bool) (ready func(contex
 	return func(ctx context.Context) error {
 		_, err := s.readyMove(ctx, firstCell, target)
 		return err
-	}, source.ledFrom
+	}
 }
 
 func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 	for _, dies := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			ready, ledFrom := prepareMove(t, func(warmed bool) bool { return warmed && dies })
+			ready := prepareMove(t, func(warmed bool) bool { return warmed && dies })
 			if err := ready(t.Context()); dies {
 				require.ErrorIs(t, err, route.ErrRefused)
 			} else {
 				require.NoError(t, err)
-				require.False(t, time.Now().Before(ledFrom), "only a leader knows whether an owner is unheard")
 			}
 		})
 	}
@@ -71,10 +68,14 @@ func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 // The time runs out while the target's answer is on its way.
 func TestAMoveThatRunsOutOfTimeDoesNotBlameItsTarget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		deadline, _ := ctx.Deadline()
-		ready, _ := prepareMove(t, func(bool) bool { return time.Until(deadline) < 3*outcomePeriod })
+		ready := prepareMove(t, func(warmed bool) bool {
+			if warmed {
+				cancel()
+			}
+			return warmed
+		})
 		err := ready(ctx)
 		require.ErrorIs(t, err, route.ErrRefused)
 		require.ErrorContains(t, err, "the time ran out")

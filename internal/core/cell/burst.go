@@ -18,9 +18,8 @@ type burst struct {
 // BurstNear reports whether an owner's records are likely to move in a moment.
 func (c *Cell) BurstNear() bool { return c.burst.near }
 
-// expectBurst takes the time until the voter's next report may be due.
-func (c *Cell) expectBurst(wait time.Duration) {
-	if c.burst.near = wait < burstWarning && c.expiryNear(); c.burst.near {
+func (c *Cell) expectBurst() {
+	if c.burst.near = c.expiryNear(); c.burst.near {
 		c.burst.overAt = c.now + burstLasts
 	} else if c.now > c.burst.overAt {
 		c.state.DropPreloaded()

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
-	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/replica"
-	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -25,11 +23,8 @@ const (
 	loggedSites = 4
 )
 
-// warden is the leader's part: it proposes expiries, keeps, deals and recalls.
+// warden is the leader's part: it proposes expiries, deals and recalls.
 type warden struct {
-	cases map[lease.SessionID]*silenceCase
-	// reopened is set when a case has changed since the last look.
-	reopened         bool
 	deals            int
 	recalling        bool
 	dealAt, recallAt time.Duration
@@ -38,72 +33,9 @@ type warden struct {
 	checkAt   time.Duration
 }
 
-// silenceCase is what the voters have reported of one session in one round.
-type silenceCase struct {
-	round uint64
-	// silentAt has, for each voter that reports, when any belief on its word ends.
-	silentAt map[string]time.Duration
-	// heardAgain is set when a voter that reported wants to acknowledge the session again.
-	heardAgain bool
-	proposed   bool
-	// noted is set while the log has the session as lapsing, or is about to.
-	noted bool
-}
-
-// onSilence takes a report that was made no later than a time.
-func (c *Cell) onSilence(from string, at time.Duration, report *wire.Silence) {
-	if n := len(report.Silent); len(report.SilentRounds) != n || len(report.SilentLeftUs) != n || len(report.Heard) != len(report.HeardRounds) {
-		return
-	}
-	for i, id := range report.Silent {
-		if found := c.caseOf(id, report.SilentRounds[i]); found != nil {
-			ends := at + time.Duration(report.SilentLeftUs[i])*time.Microsecond
-			// A later warning may allow more time than an earlier one.
-			if earlier, reported := found.silentAt[from]; !reported || ends < earlier || ends > at+limits.MostHold {
-				found.silentAt[from] = ends
-			}
-		}
-	}
-	for i, id := range report.Heard {
-		if found := c.caseOf(id, report.HeardRounds[i]); found != nil {
-			found.heardAgain = true
-			delete(found.silentAt, from)
-		}
-	}
-}
-
-// beliefEnds is the earliest time by which a majority of the reports say that a session has stopped
-// believing, or Never if they are no majority or that is further off than within.
-func (c *Cell) beliefEnds(found *silenceCase, within time.Duration) time.Duration {
-	ends := liveness.Never
-	for _, by := range found.silentAt {
-		if by < ends && by <= c.now+within && c.Majority(func(site string) bool { at, reported := found.silentAt[site]; return reported && at <= by }) {
-			ends = by
-		}
-	}
-	return ends
-}
-
-// caseOf is nil unless the session is in that round.
-func (c *Cell) caseOf(id, round uint64) *silenceCase {
-	session, attached := c.state.Session(lease.SessionID(id))
-	if !attached || session.Round != round {
-		return nil
-	}
-	if len(c.cases) > 2*limits.CellSessions {
-		// Only a leader closes cases. Reports are repeated, so forgetting them all costs little.
-		clear(c.cases)
-	}
-	if found := c.cases[session.ID]; found == nil || found.round != round {
-		c.cases[session.ID] = &silenceCase{round: round, silentAt: map[string]time.Duration{}}
-	}
-	c.reopened = true
-	return c.cases[session.ID]
-}
-
 // judge proposes whatever is due, and reports whether anything was.
 func (c *Cell) judge() bool {
-	command, held := c.verdicts()
+	command, held := c.dueExpiries()
 	unsettled, orphans := c.state.Backlog()
 	due := 0
 	if len(command.Expire) > 0 {
@@ -126,7 +58,7 @@ func (c *Cell) judge() bool {
 		command.Recalls = c.state.PlanRecalls(openRecalls, c.standsByID(fit), c.standsByID(steady))
 	}
 	command.CheckHeirsOf = c.heirsToCheck()
-	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Lapsing)+len(command.Recalls)+len(command.CheckHeirsOf) == 0 {
+	if command.Deal == nil && len(command.Expire)+len(command.Recalls)+len(command.CheckHeirsOf) == 0 {
 		return false
 	}
 	c.submit(command)
@@ -136,44 +68,6 @@ func (c *Cell) judge() bool {
 		}
 	}
 	return true
-}
-
-// verdicts returns the expiries, keeps and lapses that are due, and how many leases the expiries end.
-func (c *Cell) verdicts() (command *wire.Command, held int) {
-	if c.obeysPermits() {
-		return c.dueExpiries()
-	}
-	command = &wire.Command{}
-	if !c.reopened {
-		return command, 0
-	}
-	c.reopened = false
-	open := map[lease.SessionID]*silenceCase{}
-	c.state.Sessions(func(session lease.Session) bool {
-		found := c.cases[session.ID]
-		if found == nil || found.round != session.Round {
-			return true
-		}
-		open[session.ID] = found
-		named := &wire.SessionRound{Session: uint64(session.ID), Round: found.round}
-		switch {
-		case found.proposed:
-		case c.beliefEnds(found, limits.MostHold) != liveness.Never:
-			// A warning counts once it is as near as a report would be.
-			named.Namesake = uint64(c.state.Namesake(session.ID, c.standsByID(fit)))
-			found.proposed, command.Expire, held = true, append(command.Expire, named), held+session.Held
-		case found.heardAgain:
-			found.proposed, command.Keep = true, append(command.Keep, named)
-		case !found.noted:
-			if ends := c.beliefEnds(found, session.TTL); ends != liveness.Never {
-				named.SilentMs = uint32((c.now + session.TTL - ends).Milliseconds())
-				found.noted, command.Lapsing = true, append(command.Lapsing, named)
-			}
-		}
-		return true
-	})
-	c.cases = open
-	return command, held
 }
 
 func (c *Cell) submit(command *wire.Command) {
@@ -189,26 +83,12 @@ func (c *Cell) submit(command *wire.Command) {
 	c.recalling = c.recalling || len(command.Recalls) > 0
 	heldUntil := time.Duration(0)
 	for _, named := range command.Expire {
-		id := lease.SessionID(named.Session)
-		ends := c.ending[id]
-		if !c.obeysPermits() {
-			ends = c.beliefEnds(c.cases[id], limits.MostHold)
-			c.noteExpiry(id, ends)
-		}
-		heldUntil = max(heldUntil, ends)
+		heldUntil = max(heldUntil, c.ending[lease.SessionID(named.Session)])
 	}
-	c.propose(command, heldUntil, func(applied bool) {
-		// If the command was lost, the repeated reports open its cases again.
-		for _, named := range slices.Concat(command.Expire, command.Keep) {
+	c.propose(command, heldUntil, func(bool) {
+		// If the command was lost, the next review finds its sessions again.
+		for _, named := range command.Expire {
 			delete(c.ending, lease.SessionID(named.Session))
-			if found := c.cases[lease.SessionID(named.Session)]; found != nil {
-				found.proposed = false
-			}
-		}
-		for _, named := range command.Lapsing {
-			if found := c.cases[lease.SessionID(named.Session)]; found != nil && !applied {
-				found.noted = false
-			}
 		}
 		if command.Deal != nil {
 			c.deals--
@@ -233,11 +113,11 @@ func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) 
 	return held, sites
 }
 
-// expiryNear reports whether an owner has gone unheard, or says that it is cut off when it should have been proven.
+// expiryNear reports whether an owner is missed by its sponsors, or says that its writes are blocked.
 func (c *Cell) expiryNear() bool {
 	near := false
 	c.state.Sessions(func(session lease.Session) bool {
-		near = session.Held > 0 && (!c.stands(session, heard) || c.witness.cutOff(session.ID) && !c.witness.isNew(session.ID))
+		near = session.Held > 0 && (!c.stands(session, heard) || c.register.Blocked(session.ID))
 		return !near
 	})
 	return near
@@ -255,7 +135,7 @@ func (c *Cell) sitesWithCutOwners() map[string]bool {
 
 func (c *Cell) cutOwners() (owners []lease.Session) {
 	c.state.Sessions(func(session lease.Session) bool {
-		if session.Held > 0 && c.cutOff(session.ID) {
+		if session.Held > 0 && c.register.Blocked(session.ID) {
 			owners = append(owners, session)
 		}
 		return true

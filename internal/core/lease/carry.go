@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -67,36 +66,17 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 	return moved
 }
 
-// leastSilence is the shortest silence that a moving home takes along.
-const leastSilence = time.Second
-
-// silentClaimants lists the owners and waiters in a frozen home that have fallen silent, or have expired here.
-// Only the time since the freeze counts, or since they began to lapse: before that, voters that heard more than
-// this one may have extended their leases.
+// silentClaimants says of each owner and waiter in a frozen home how much of the longest permit it has spent.
 func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
-	if s.Unheard == nil {
+	if s.Spent == nil {
 		return nil
 	}
 	seen := map[uint64]bool{0: true}
 	note := func(parked *wire.Claim) {
-		id, unheard := parked.GetSession(), limits.MaximumTTL
-		if seen[id] {
-			return
-		}
-		if seen[id] = true; s.Spent != nil {
+		if id := parked.GetSession(); !seen[id] {
+			seen[id] = true
 			spent := s.Spent(s.Session(SessionID(id)))
 			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(spent.Milliseconds())})
-			return
-		}
-		if s.sessions[SessionID(id)] != nil {
-			unheard = min(unheard, s.Unheard(SessionID(id)))
-		}
-		since, lapsing := h.lapsing[SessionID(id)]
-		if !lapsing {
-			since = h.frozenAt
-		}
-		if unheard >= leastSilence {
-			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(min(unheard, s.Now-since).Milliseconds())})
 		}
 	}
 	s.ascend(h.Name+"/", "", func(r *record) bool {

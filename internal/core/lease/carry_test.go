@@ -141,31 +141,26 @@ func TestAMoveTellsADrainByNameFromASiteOffDuty(t *testing.T) {
 func TestAMoveCarriesTheSilenceOfOwners(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/heard"), acquire(2, "h/silent"), acquire(3, "h/long silent"), acquire(4, "h/known"))
-	old.Unheard = func(id SessionID) time.Duration { return time.Duration(id-1) * 3 * time.Second }
+	most := 5 * time.Second
+	old.Spent = func(s Session, _ bool) time.Duration { return min(time.Duration(s.ID-1)*3*time.Second, most) }
 	known := next.ok(standBy(4, 0))
-	old.Now = time.Hour
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
-	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.exportAfter("h", 5*time.Second)))
+	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.firstPage("h")))
 	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 5 * time.Second}, next.spent())
 	require.Equal(t, []uint64{0, known.Attachment}, []uint64{next.sessions[3].listedSince, next.sessions[4].listedSince})
 
 	t.Log("the page was long on its way, and its end is repeated")
+	most = 8 * time.Second
 	next.TakeSessionsChanged()
 	before, _ := next.Session(4)
-	next.ok(moveStep(wire.MoveStep_INSTALL, 1, &wire.ExportPage{After: "h/z", Silent: old.exportAfter("h", 3*time.Second).Silent}))
+	next.ok(moveStep(wire.MoveStep_INSTALL, 1, &wire.ExportPage{After: "h/z", Silent: old.firstPage("h").Silent}))
 	require.True(t, next.TakeSessionsChanged())
 	require.Equal(t, []time.Duration{0, 3 * time.Second, 6 * time.Second, 8 * time.Second}, next.spent())
 	require.Equal(t, 5*time.Second, before.Arrivals[0].Spent, "a voter's copy has changed")
-
-	t.Log("a replica that starts again cannot tell how long the home has been frozen")
-	old.Save()
-	require.NoError(t, old.Load(old.memory, old.memory.scan))
-	require.EqualValues(t, 2000, old.exportAfter("h", 2*time.Second).Silent[2].SilentMs)
 }
 
-// exportAfter lets time pass, and returns a home's first page.
-func (c *testCell) exportAfter(home string, wait time.Duration) *wire.ExportPage {
-	c.Now += wait
+// firstPage returns a home's first page.
+func (c *testCell) firstPage(home string) *wire.ExportPage {
 	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home}}})
 	return answer.Page
 }
@@ -183,7 +178,6 @@ func (c *testCell) spent() (spent []time.Duration) {
 
 func TestEachHomeThatArrivesCarriesItsOwnSilence(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
-	old.Unheard = func(SessionID) time.Duration { return time.Hour }
 	var want []time.Duration
 	var arrivedAt []uint64
 	for i := range maxArrivals + 1 {
@@ -193,7 +187,8 @@ func TestEachHomeThatArrivesCarriesItsOwnSilence(t *testing.T) {
 		freeze := moveStep(wire.MoveStep_FREEZE, 1, nil)
 		freeze.GetMove().Home = home
 		old.ok(freeze)
-		install := moveStep(wire.MoveStep_INSTALL, 1, old.exportAfter(home, frozen))
+		old.Spent = func(Session, bool) time.Duration { return frozen }
+		install := moveStep(wire.MoveStep_INSTALL, 1, old.firstPage(home))
 		install.GetMove().Home = home
 		next.ok(install)
 		want, arrivedAt = append(want, frozen), append(arrivedAt, next.last)
@@ -204,10 +199,11 @@ func TestEachHomeThatArrivesCarriesItsOwnSilence(t *testing.T) {
 
 func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
 	c, thaw := chainCell(t), moveStep(wire.MoveStep_THAW, 1, nil)
-	c.Unheard = func(SessionID) time.Duration { return 0 }
+	c.Spent = func(_ Session, attached bool) time.Duration {
+		return map[bool]time.Duration{false: 8 * time.Second}[attached]
+	}
 	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	c.command(&wire.Command{Expire: c.expiry(1)})
-	c.Now += 8 * time.Second
 	c.ok(thaw)
 	owner, _ := c.Session(1)
 	require.Equal(t, 8*time.Second, owner.Arrivals[0].Spent)
@@ -216,8 +212,8 @@ func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
 func TestAMoveCarriesTheSilenceOfWaitersToo(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/1"), acquire(2, "h/1"))
-	old.Unheard = func(id SessionID) time.Duration { return time.Duration(id-1) * 6 * time.Second }
+	old.Spent = func(s Session, _ bool) time.Duration { return time.Duration(s.ID-1) * 5 * time.Second }
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
-	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.exportAfter("h", 5*time.Second)))
+	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.firstPage("h")))
 	require.Equal(t, []time.Duration{0, 5 * time.Second}, next.spent())
 }

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,16 +18,12 @@ type home struct {
 	hosts   hostList
 	// dropped holds the keys of the last few events before those.
 	dropped fifo[string]
-	// frozenAt is when this replica learned that the home is frozen, if it is. The cell has extended none of its leases since.
-	frozenAt time.Duration
-	// lapsing has the earlier time since which the same is true of each session that was lapsing at the freeze.
-	lapsing map[SessionID]time.Duration
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }
 
 func (s *State) newHome(state *wire.HomeState) *home {
-	h := &home{HomeState: state, bundles: map[string][]*record{}, frozenAt: s.Now}
+	h := &home{HomeState: state, bundles: map[string][]*record{}}
 	s.homes[state.Name] = h
 	return h
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,13 +67,9 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 // again, and tells their sessions.
 func (s *State) freeze(h *home, step *wire.MoveStep) {
 	told := map[*session]bool{}
-	h.lapsing = map[SessionID]time.Duration{}
 	park := func(c claim) *wire.Claim {
 		if c.session == nil {
 			return nil
-		}
-		if since, lapsing := s.lapsingSince(c.session); lapsing {
-			h.lapsing[c.id] = since
 		}
 		if !told[c.session] && !s.current() {
 			told[c.session] = true
@@ -106,7 +101,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		})
 	}
 	h.Phase, h.Epoch, h.Target, h.TargetVoters = wire.HomeState_FROZEN, step.Epoch, step.Target, step.TargetVoters
-	h.frozenAt, s.changed[homeTopic(h.Name)] = s.Now, struct{}{}
+	s.changed[homeTopic(h.Name)] = struct{}{}
 }
 
 // serve brings parked claims to life. Their sessions start a new round and a new timer here: a
@@ -169,7 +164,7 @@ func (s *State) serve(h *home) {
 		}
 	}
 	h.Phase, h.Target, h.TargetVoters, h.Installed, h.Horizon = wire.HomeState_SERVING, 0, nil, "", s.index
-	h.Restoring, h.lapsing = false, nil
+	h.Restoring = false
 }
 
 func (s *State) purge(h *home, most int) {
@@ -181,7 +176,7 @@ func (s *State) purge(h *home, most int) {
 	}
 	s.replaceHosts(h, nil)
 	s.events.forget(h)
-	h.Installed, h.lapsing = "", nil
+	h.Installed = ""
 }
 
 // begin readies a home for an epoch that the cell has not heard of, or returns nil if it serves

@@ -170,7 +170,6 @@ func FuzzCommands(f *testing.F) {
 		c := busyCell(t)
 		for _, command := range [][]byte{first, second} {
 			c.last++
-			c.IsBarrier(command)
 			c.Apply(c.last, command, true)
 		}
 		c.restart()

@@ -44,9 +44,6 @@ type session struct {
 	arrivals    []Arrival
 	listedSince uint64
 	check       check
-	// lapseRound is the last round in which the session was noted as lapsing, since lapseSince. Neither is saved.
-	lapseRound uint64
-	lapseSince time.Duration
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
@@ -220,7 +217,7 @@ func (s *State) inRound(named *wire.SessionRound) *session {
 
 func (s *State) expire(expired []*wire.SessionRound) {
 	for _, named := range expired {
-		if c := s.inRound(named); c != nil && !c.touchedSince(named) {
+		if c := s.expiring(named); c != nil {
 			s.noteEnd(c, wire.Episode_SILENT, named)
 			s.forward(c, s.sessions[SessionID(named.Namesake)])
 			s.end(c)
@@ -287,8 +284,6 @@ type Session struct {
 	// Arrivals has, oldest first, all that has started its timer after the log index ListedSince.
 	Arrivals    []Arrival
 	ListedSince uint64
-	// Lapse is from the last change of the voters that found the session lapsing.
-	Lapse Lapse
 }
 
 func (s *State) describeSession(c *session) Session {

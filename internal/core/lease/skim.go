@@ -4,30 +4,14 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"example.com/kestrel/internal/wire"
 )
 
-// A leader asks two things of every command that it takes, and skims the encoding for the answers.
+// A leader skims every command that it takes for these fields.
 const (
 	operationsField                                 = 1              // Of a Command.
 	attachField, detachField, drainField, moveField = 10, 11, 13, 15 // Of an Operation.
 	touchField                                      = 60             // Of an Operation.
-	stepField                                       = 1              // Of a MoveStep.
 )
-
-// IsBarrier reports whether the command freezes a home. From the moment that a voter has it, the
-// home's leases may pass to another cell, so the voter must not extend them.
-func (s *State) IsBarrier(encoded []byte) bool {
-	return anyField(encoded, operationsField, protowire.BytesType, func(operation []byte) bool {
-		return anyField(operation, moveField, protowire.BytesType, func(move []byte) bool {
-			return anyField(move, stepField, protowire.VarintType, func(value []byte) bool {
-				step, _ := protowire.ConsumeVarint(value)
-				return wire.MoveStep_Step(step) == wire.MoveStep_FREEZE
-			})
-		})
-	})
-}
 
 // Incidental reports whether a command does no more than attach, touch, drain or detach sessions, or move a home.
 func (s *State) Incidental(encoded []byte) bool {
@@ -45,7 +29,7 @@ func anyField(message []byte, number protowire.Number, kind protowire.Type, matc
 	for len(message) > 0 {
 		found, foundKind, length := protowire.ConsumeField(message)
 		if length < 0 {
-			// The full decoder may be more lenient, and a needless barrier costs only a round.
+			// The full decoder may be more lenient.
 			return true
 		}
 		if found == number && foundKind == kind {

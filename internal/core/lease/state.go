@@ -33,14 +33,12 @@ const (
 type State struct {
 	// Unfit, if set, names the sessions that cannot inherit now. It is local, and bears only on statistics.
 	Unfit func(SessionID) bool
-	// Unheard, if set, is how long a session has been silent. It is local, and bears only on exports and statistics.
+	// Unheard, if set, is how long a session has been silent. It is local, and bears only on statistics.
 	Unheard func(SessionID) time.Duration
 	// Touched, if set, hears of each touch of an attached session as it is applied. It is local.
 	Touched func(Session, *wire.Touch_Session)
-	// Spent, if set, replaces Unheard in exports: it is how much of the longest permit a session has used up.
+	// Spent, if set, is how much of the longest permit a session has used up. It is local, and bears only on exports.
 	Spent func(session Session, attached bool) time.Duration
-	// Now is the replica's clock, read after it had the entry or snapshot that it applies. It is local, like Unheard.
-	Now time.Duration
 
 	table replica.Table
 	saved *wire.SavedCell
@@ -120,6 +118,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	if command.Shortage != nil {
 		s.setShortage(command.Shortage)
 	}
+	// Only logs from before release 0.6.0 have keeps.
 	if command.KeepAll {
 		s.saved.Round = index
 	}
@@ -129,7 +128,6 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 			s.unsaved.session(session.id)
 		}
 	}
-	s.noteLapses(command.Lapsing)
 	s.expire(command.Expire)
 	if command.Deal != nil {
 		s.deal(command.Deal)
@@ -150,13 +148,8 @@ func appendResult(answer []byte, result *wire.Result) []byte {
 	return answer
 }
 
-// VotersChanged voids all reports of silence, since they were counted against other voters.
+// VotersChanged voids the expiries of logs from before release 0.6.0, which were counted against other voters.
 func (s *State) VotersChanged(index uint64) {
-	for _, c := range s.attached {
-		if since, lapsing := s.lapsingSince(c); lapsing {
-			c.described.Lapse = Lapse{VotersIndex: index, Since: since}
-		}
-	}
 	s.saved.Round = index
 }
 

@@ -25,7 +25,15 @@ func (s *State) touch(touch *wire.Touch) *wire.Result {
 	return &wire.Result{Touched: answer}
 }
 
-// touchedSince reports whether the session has a permit that whoever proposed its expiry had not seen.
-func (c *session) touchedSince(expiry *wire.SessionRound) bool {
-	return expiry.Touched != nil && *expiry.Touched != c.Touched
+// expiring returns the session, unless it has a permit that whoever proposed its expiry had not seen. An attach and a
+// home's arrival give one too, and start the session's own round. Expiries from before release 0.6.0 name no touch.
+func (s *State) expiring(expiry *wire.SessionRound) *session {
+	if expiry.Touched == nil {
+		return s.inRound(expiry)
+	}
+	c := s.sessions[SessionID(expiry.Session)]
+	if c == nil || c.Round > expiry.Round || c.Touched != *expiry.Touched {
+		return nil
+	}
+	return c
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/lab/renewalsim"
+	"example.com/kestrel/experiments/renewalsim"
 	"example.com/kestrel/internal/shared/limits"
 )
 

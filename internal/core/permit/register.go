@@ -285,6 +285,10 @@ func (e *entry) note(news notice) {
 	case i < 0:
 		e.notices = append(e.notices, news)
 	case !e.notices[i].withdrawn:
+		// A withdrawal keeps the reason of its warning, which bears on the choice of heirs.
+		if news.withdrawn && news.at < e.notices[i].until {
+			news.blocked = e.notices[i].blocked
+		}
 		e.notices[i] = news
 	}
 }
@@ -366,7 +370,7 @@ func (r *Register) Narrow(session lease.SessionID) bool {
 func (r *Register) Blocked(session lease.SessionID) bool {
 	e := r.entries[session]
 	return e != nil && Never != e.second(e.permits[len(e.permits)-1], func(n notice) time.Duration {
-		if n.blocked && r.now < n.until {
+		if n.blocked && (n.withdrawn || r.now < n.until) {
 			return n.at
 		}
 		return Never

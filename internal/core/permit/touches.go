@@ -20,6 +20,8 @@ type cell struct {
 	links []*link
 	// pending lists the links in that touch.
 	pending []*link
+	// askedAt is when the first touch since the last answer left, or Never.
+	askedAt time.Duration
 }
 
 // link is a session's dealings with one cell.
@@ -65,7 +67,7 @@ func (h *Holder) findCell(id group.ID) (int, bool) {
 func (h *Holder) cell(id group.ID) *cell {
 	i, found := h.findCell(id)
 	if !found {
-		h.cells = slices.Insert(h.cells, i, &cell{id: id})
+		h.cells = slices.Insert(h.cells, i, &cell{id: id, askedAt: Never})
 	}
 	return h.cells[i]
 }
@@ -148,6 +150,7 @@ func (h *Holder) sendTouches(now time.Duration) {
 			}
 		}
 		h.Touches++
+		c.askedAt = min(c.askedAt, now)
 		h.out.Touch(c.id, touch, permitTime)
 	}
 }
@@ -179,6 +182,9 @@ func (h *Holder) Touched(now time.Duration, id group.ID, answer *wire.Touched) {
 	h.cells[i].pending = nil
 	count := len(links)
 	answered := answer != nil && len(answer.Attachments) == count && len(answer.Newest) == count && len(answer.Barriers) == count
+	if answered {
+		h.cells[i].askedAt = Never
+	}
 	for i, l := range links {
 		asked := l.asked
 		l.asked = held{}

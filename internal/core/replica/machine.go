@@ -69,10 +69,8 @@ type Attended interface {
 	Incidental(command []byte) bool
 }
 
-// Leased is a Machine whose replicas vouch for sessions outside the log.
+// Leased is a Machine that ends sessions. The news of that may have to be held back.
 type Leased interface {
-	// IsBarrier reports whether a replica that holds the command unapplied must vouch for nobody.
-	IsBarrier(command []byte) bool
 	// VotersChanged is called, in log order, for each entry that changes who votes.
 	VotersChanged(index uint64)
 }

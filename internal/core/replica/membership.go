@@ -162,9 +162,6 @@ func (r *Replica) applyChange(entry *raftpb.Entry) {
 	}
 	if !slices.Equal(old.Voters, next.Voters) || !slices.Equal(old.Outgoing, next.Outgoing) {
 		next.VotersIndex = r.applied
-		if len(next.Outgoing) > 0 && (!slices.Contains(next.Outgoing, r.identity.Replica) || len(next.Voters)/2 < len(next.Outgoing)/2) {
-			r.shiftedAt = r.applied
-		}
 		if leased, ok := r.machine.(Leased); ok {
 			leased.VotersChanged(r.applied)
 		}

@@ -15,7 +15,6 @@ type witness struct {
 }
 
 func (w *witness) Blank() Machine             { return w }
-func (*witness) IsBarrier([]byte) bool        { return false }
 func (w *witness) VotersChanged(index uint64) { w.changes = append(w.changes, index) }
 
 func TestSalvageReplaysChangesOfVoters(t *testing.T) {

@@ -14,7 +14,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote() && !m.joining(r.identity.Replica),
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Desired: m.Desired, Shortage: r.Shortage(),
 	}
-	status.Trust, status.ExpiryNear = r.trust(), status.Leading && r.steering.expiryNear
+	status.Trust = r.trust()
 	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && (!r.remembers() || r.allLackCommitted())
 	status.AppliedTerm, status.WentBack = r.appliedTerm, r.wentBack
 	status.LastTerm, status.LastIndex = r.log.last()
@@ -84,22 +84,6 @@ func (r *Replica) Majority(counts func(site string) bool) bool {
 	return r.hasState() && r.membership.majority(func(_ uint64, site string) bool { return counts(site) })
 }
 
-// Vouching returns the view under which this voter may vouch for sessions, and how many voters
-// under that view make a majority. The quorum is zero while it may not: when the log holds a
-// barrier that it has not applied, and when it is joining or leaving.
-func (r *Replica) Vouching() (view uint64, quorum int) {
-	if !r.seated() || r.barrier > r.applied || r.snapshots.fetch != nil && r.snapshots.fetch.installing {
-		return 0, 0
-	}
-	for _, half := range r.membership.halves() {
-		if !slices.Contains(half, r.identity.Replica) {
-			return 0, 0
-		}
-		quorum = max(quorum, len(half)/2+1)
-	}
-	return r.membership.VotersIndex, quorum
-}
-
 // Quorum is how many votes the replica's membership needs, or the larger half of one that is changing.
 func (r *Replica) Quorum() (quorum int) {
 	for _, half := range r.membership.halves() {
@@ -113,11 +97,6 @@ func (r *Replica) LastIndex() uint64 {
 	_, index := r.log.last()
 	return index
 }
-
-// Shifted is the index of the last change of the voters after which this one must outwait what was
-// acknowledged before it: the one that added it, or one that made the quorum smaller. Otherwise a
-// majority without a newcomer meets every earlier majority.
-func (r *Replica) Shifted() uint64 { return r.shiftedAt }
 
 // TickedAt is the time of the replica's last tick. The next comes within two periods.
 func (r *Replica) TickedAt() time.Duration { return r.lastTick }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -33,7 +32,10 @@ func (r *Replica) swapVoters(called uint64) {
 	next := r.planReseat()
 	reseats := r.prudent(next)
 	if !reseats {
-		next = r.planTimely()
+		next = r.planMoves()
+	}
+	if !r.prudent(next) {
+		next = r.planBench()
 	}
 	switch {
 	case !r.prudent(next):
@@ -54,20 +56,6 @@ func (r *Replica) newcomers(next swap) (runs []*wire.Run) {
 		}
 	}
 	return runs
-}
-
-// planTimely is the move or the bench that need not wait for an expiry, if any. A bench and the return from it keep
-// the quorum at three, so they put off an expiry only by their own two writes. That matters only on slow disks.
-func (r *Replica) planTimely() swap {
-	moves, quick := r.planMoves(), r.diskDelay() == 0
-	fifth := len(moves.changes) == 1 && len(moves.voters) == 5 && len(r.membership.Voters) == 4
-	if r.prudent(moves) && (fifth && quick || !r.yieldsToExpiry()) {
-		return moves
-	}
-	if bench := r.planBench(); r.prudent(bench) && (quick || !r.yieldsToExpiry()) {
-		return bench
-	}
-	return swap{}
 }
 
 func (r *Replica) promotable(learner uint64) bool {
@@ -174,19 +162,6 @@ func (r *Replica) callVoters(voters []uint64, called uint64) bool {
 		}
 	})
 	return answered > len(voters)/2
-}
-
-func (r *Replica) expiryNear() bool { return r.ExpiryNear != nil && r.ExpiryNear() }
-
-// yieldsToExpiry reports whether a change of voters that is ready should wait.
-func (r *Replica) yieldsToExpiry() bool {
-	s := &r.steering
-	if !r.expiryNear() {
-		s.yieldedAt = 0
-		return false
-	}
-	s.yieldedAt = cmp.Or(s.yieldedAt, r.now)
-	return r.now-s.yieldedAt < maxYield
 }
 
 // mostDispensable picks a voter that is not desired: one of the newcomer's region if there is one, so that

@@ -2,9 +2,7 @@ package sim
 
 import (
 	"cmp"
-	"time"
 
-	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -27,8 +25,8 @@ const (
 	// ignoresMaps has sites pledge to a log that is behind their maps, and ignoresMappedTerm to one that is merely long enough.
 	ignoresMaps       bug = "pledging to a log behind the maps"
 	ignoresMappedTerm bug = "pledging to a long tail of an old term"
-	// countsStaleSilence has a report of silence come again, and count in later rounds.
-	countsStaleSilence bug = "a stale silence report"
+	// heedsWarnings has a cell take a warning for a withdrawal, although the sponsor goes on answering.
+	heedsWarnings bug = "a support that is withdrawn and still given"
 	// dropsDrains has a home move without its owners' drains, and dropsGrants without the grants that it overtook.
 	dropsDrains bug = "a move that forgets drains"
 	dropsGrants bug = "a move that loses handoffs"
@@ -48,7 +46,7 @@ func (b bug) altersCommands() bool {
 }
 
 // tamper changes a message on its way into a replica, to the same effect as a planted bug in there.
-func (w *world) tamper(p packet, envelope *wire.Envelope) {
+func (w *world) tamper(envelope *wire.Envelope) {
 	switch {
 	case w.bug.altersCommands() && envelope.GetRequest().GetCommand() != nil && !w.directories:
 		command := decode[wire.Command](envelope.Request.Command)
@@ -60,14 +58,8 @@ func (w *world) tamper(p packet, envelope *wire.Envelope) {
 		envelope.Lineage = 0
 	case w.bug == votesHideRuns && len(envelope.Raft) > 0:
 		envelope.Runs = nil
-	case w.bug == countsStaleSilence && envelope.Silence != nil:
-		if w.chance(0.5) {
-			w.after(w.between(0, 5*time.Second), func() { p.to.deliver(p) })
-		}
-		for i, id := range envelope.Silence.Silent {
-			session, _ := w.ledgers[cellOf(envelope.Group)].state.Session(lease.SessionID(id))
-			envelope.Silence.SilentRounds[i] = session.Round
-		}
+	case w.bug == heedsWarnings && envelope.Withdrawal != nil:
+		envelope.Withdrawal.Warning = false
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/limits"
@@ -21,8 +20,8 @@ type controller struct {
 	session  uint64
 	spec     *wire.Controller
 	capacity uint32
-	// way is what it says of its writes.
-	way liveness.Way
+	// stalled has it say that its writes do not reach its node.
+	stalled bool
 	// sent holds, for each renewal, when it was sent by the controller's clock and in true time.
 	sent  [][2]time.Duration
 	links [cellCount]link
@@ -106,22 +105,7 @@ func (c *controller) renew() {
 	c.after(c.untilRenewal(), c.renew)
 	c.sent = append(c.sent, [2]time.Duration{c.clock(), c.w.now})
 	s, sequence, links := c.site, uint64(len(c.sent)), c.links
-	s.run(func() {
-		if s.w.obeysPermits {
-			s.permits.renew(c, sequence, links)
-			return
-		}
-		s.renewals.Open(c.session, time.Duration(c.spec.TtlMs)*time.Millisecond)
-		for cell, k := range links {
-			if k.attached() || k.attaching > 0 {
-				s.renewals.Follow(c.session, cellID(cell), k.holds)
-			} else {
-				s.renewals.Unfollow(c.session, cellID(cell))
-			}
-		}
-		s.renewals.Renew(s.clock(), c.session, sequence, c.way)
-		s.advanceRenewals()
-	})
+	s.run(func() { s.permits.renew(c, sequence, links) })
 	for cell := range c.links {
 		c.readStream(cell)
 		c.standBy(cell)
@@ -137,10 +121,7 @@ func (c *controller) untilRenewal() time.Duration {
 	if !c.site.running() {
 		return limits.RenewalPeriod
 	}
-	if c.w.obeysPermits {
-		return beat.Wait(0, c.site.permits.holder.UntilBeat(c.site.clock()))
-	}
-	return beat.Wait(0, c.site.renewals.UntilBeat(c.site.clock()))
+	return beat.Wait(0, c.site.permits.holder.UntilBeat(c.site.clock()))
 }
 
 func (c *controller) standBy(cell int) {

@@ -11,9 +11,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// Each step of shrinking from five voters to three would restart the owner's timer.
-func TestChangeOfVotersWaitsForAnExpiry(t *testing.T) {
-	script(t, func(s scene) {
+func TestShrinkingToThreeVotersPutsOffNoExpiry(t *testing.T) {
+	scriptIn(t, resizable(), 1, func(s scene) {
 		owner, _ := s.owner("B2", 3*time.Second)
 		waiter := s.waiter("C2")
 		owner.die()
@@ -24,8 +23,8 @@ func TestChangeOfVotersWaitsForAnExpiry(t *testing.T) {
 	})
 }
 
-// The new voter is ready just as the owner is first missed, or a little later. Two others are away, so its report is needed.
-func TestChangeOfVotersWaitsForTheLongestTTL(t *testing.T) {
+// The new voter is ready just as the owner is first missed, or a little later. Two others are away, so its vote is needed.
+func TestANewVoterPutsOffNoExpiryOfTheLongestTTL(t *testing.T) {
 	for lead := time.Duration(0); lead <= 2*time.Second; lead += 200 * time.Millisecond {
 		script(t, func(s scene) {
 			owner, _ := s.owner("B2", limits.MaximumTTL)
@@ -40,7 +39,7 @@ func TestChangeOfVotersWaitsForTheLongestTTL(t *testing.T) {
 	}
 }
 
-func TestChangeOfVotersWaitsOnlySoLong(t *testing.T) {
+func TestChangeOfVotersWaitsForNoExpiry(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", limits.MaximumTTL)
 		other := s.addController(s.byName["C2"], &wire.Controller{Name: "other", TtlMs: owner.spec.TtlMs}, 0)
@@ -49,7 +48,7 @@ func TestChangeOfVotersWaitsOnlySoLong(t *testing.T) {
 		s.after(6*time.Second, other.die)
 		s.runFor(time.Second)
 		s.operator.desire(0, []string{"A1", "B1", "C1", "D1", "E2"})
-		s.await(12*time.Second, "the new voter", func() bool { return slices.Contains(s.cell.voters(), s.byName["E2"]) })
+		s.await(5*time.Second, "the new voter", func() bool { return slices.Contains(s.cell.voters(), s.byName["E2"]) })
 		require.True(t, s.model.records["a/2"].owned)
 	})
 }
@@ -89,6 +88,8 @@ func TestAbandonedMoveDoesNotPutOffAnExpiry(t *testing.T) {
 
 // The waiter inherits the record when the owner expires, and must not have been given grace by then.
 func TestArrivingHomeGivesAWaiterNoGrace(t *testing.T) {
+	// A home brings a permit that names no supports.
+	await := knownLate(t, 5500*time.Millisecond)
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 3*time.Second)
 		waiter := s.addController(s.byName["C2"], &wire.Controller{Name: "waiter", TtlMs: 3000}, 0)
@@ -100,7 +101,7 @@ func TestArrivingHomeGivesAWaiterNoGrace(t *testing.T) {
 		owner.die()
 		waiter.die()
 		s.await(2500*time.Millisecond, "the move", func() bool { return s.counts.Moves > 0 })
-		s.await(4500*time.Millisecond, "the next waiter's turn", func() bool { return next.holds(key) })
+		await(s, 4500*time.Millisecond, "the next waiter's turn", func() bool { return next.holds(key) })
 	})
 }
 

@@ -27,8 +27,8 @@ func FuzzEnvelope(f *testing.F) {
 		{SnapshotRequest: &wire.SnapshotRequest{From: []byte("h/")}},
 		{SnapshotChunk: &wire.SnapshotChunk{View: 1, Keys: [][]byte{{'c'}}, Values: [][]byte{{}}, Checkpoint: &wire.Checkpoint{Index: 9}}},
 		{DismissedAt: 7, Tombstone: &wire.Tombstone{Term: 2, Index: 8}},
-		{Digest: &wire.Digest{Sessions: []uint64{1, 2}, Sequences: []uint64{3}}},
-		{Silence: &wire.Silence{Silent: []uint64{1}, SilentRounds: []uint64{6}, Heard: []uint64{1}, HeardRounds: []uint64{6}}},
+		{Withdrawal: &wire.Withdrawal{Sessions: []uint64{1, 2}, Supports: []uint64{3}}},
+		{Withdrawal: &wire.Withdrawal{Sessions: []uint64{1}, Supports: []uint64{6}, LeftUs: []uint32{6}}},
 	} {
 		f.Add(wire.Encode(envelope), true)
 	}

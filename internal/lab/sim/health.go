@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
-	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 )
@@ -29,7 +28,7 @@ func (w *world) noteTrouble() {
 func (w *world) blameless(c *controller, cell int) bool {
 	n, l := &w.network, w.ledgers[cell]
 	holds := slices.ContainsFunc(c.holdings, func(h *holding) bool { return h.cell == cell && !h.moving })
-	if !holds || !c.running() || !c.site.running() || n.storms > 0 || c.way == liveness.WayCut {
+	if !holds || !c.running() || !c.site.running() || n.storms > 0 || c.stalled || c.site.cloggedUntil > w.now {
 		return false
 	}
 	voters := l.voters()

@@ -73,7 +73,9 @@ func TestAVoterThatCanSaveNoCheckpointNeitherLeadsNorCounts(t *testing.T) {
 			}
 			s.runFor(2 * time.Second)
 			require.True(t, s.writesWithin(10*time.Second, owner, h))
-			s.await(10*time.Second, victim+" to be found out", func() bool { return s.cell.leader() != nil && !s.counted(victim) })
+			s.await(10*time.Second, victim+" to be found out", func() bool {
+				return s.cell.leader() != nil && s.cell.leader() != site && !s.counted(victim)
+			})
 			require.False(t, s.runUntil(12*time.Second, func() bool { return s.cell.leader() == site }))
 			s.keeps(owner, h)
 		})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -33,7 +32,7 @@ func (s scene) keepDying(site string) {
 	}
 }
 
-// Some owner is always unheard, so the change goes ahead when its wait is over.
+// Some owner is always unheard.
 func TestChangeOfVotersAmidDeathsDelaysNoFailover(t *testing.T) {
 	for name, test := range map[string]struct{ away, desired []string }{
 		"a smaller quorum":          {nil, []string{"A1", "B1", "C1"}},
@@ -98,29 +97,17 @@ func TestALapsingOwnerHasStoppedBelievingWhenItsHeirBegins(t *testing.T) {
 	}
 }
 
-// The cell still takes the owner's renewals. A move that began now would give it new grace, and so would the next.
-func TestMovesWaitForAnOwnerThatSaysItIsCutOff(t *testing.T) {
-	script(t, func(s scene) {
-		owner, _ := s.owner("B2", limits.DefaultTTL)
-		leader := s.byName["A1"].members[0].core
-		require.False(t, leader.Status().ExpiryNear)
-		owner.way = liveness.WayCut
-		s.runFor(time.Second)
-		require.True(t, owner.holds(key))
-		require.True(t, leader.Status().ExpiryNear)
-	})
-}
-
-// A session's first renewals say that it is cut off, since none has been answered yet.
-func TestMovesDoNotWaitForAHealthyOwnerThatHasJustBegun(t *testing.T) {
-	for _, site := range []string{"A2", "B2", "E2"} {
+// The owner goes on renewing, and follows its home to each new cell.
+func TestMovesGiveNoTimeToAnOwnerThatSaysItIsCutOff(t *testing.T) {
+	for after := time.Duration(0); after < 4*time.Second; after += 500 * time.Millisecond {
 		script(t, func(s scene) {
-			leader := s.byName["A1"].members[0].core
-			s.runFor(time.Second)
-			owner := s.addController(s.byName[site], &wire.Controller{Name: "owner"}, 0)
-			owner.acquire(key, true, "")
-			require.False(t, s.runUntil(5*time.Second, func() bool { return leader.Status().ExpiryNear }), site)
-			require.True(t, owner.holds(key))
+			owner, _ := s.owner("B2", limits.DefaultTTL)
+			waiter := s.waiter("C2")
+			owner.stalled = true
+			for at := after; at < 9*time.Second; at += 3 * time.Second {
+				s.after(at, func() { s.operator.freeze(homeOf(key)) })
+			}
+			s.await(11500*time.Millisecond, "the waiter's turn", func() bool { return waiter.holds(key) })
 		})
 	}
 }
@@ -130,7 +117,7 @@ func TestAPowerCutStillTakesALongTTLPastTheBound(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", limits.MaximumTTL)
 		waiter := s.waiter("C2")
-		owner.way = liveness.WayCut
+		owner.stalled = true
 		cut := s.now
 		s.runFor(4500 * time.Millisecond)
 		s.powerCut(s.cell.voters()...)
@@ -139,8 +126,8 @@ func TestAPowerCutStillTakesALongTTLPastTheBound(t *testing.T) {
 	})
 }
 
-// A known issue. Each outage is shorter than the TTL, but what is heard between them may have been delayed and is not believed.
-func TestTwoOutagesInARowStillEvictALongTTL(t *testing.T) {
+// Each outage is shorter than the TTL.
+func TestTwoOutagesInARowEvictNoLongTTL(t *testing.T) {
 	script(t, func(s scene) {
 		far := s.byName["D2"]
 		s.owner(far.name, limits.MaximumTTL)
@@ -150,6 +137,6 @@ func TestTwoOutagesInARowStillEvictALongTTL(t *testing.T) {
 			s.network.heal()
 			s.runFor(500 * time.Millisecond)
 		}
-		require.Equal(t, 1, s.counts.Expiries)
+		require.Zero(t, s.counts.Expiries)
 	})
 }

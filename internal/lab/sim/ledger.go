@@ -13,7 +13,7 @@ import (
 
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/lease"
-	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
@@ -83,7 +83,7 @@ func (t *ledgerTable) Delete(key string) {
 }
 
 func (w *world) newLedger(cell int) *ledger {
-	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, membership: &wire.Membership{}, calledAt: liveness.Never}
+	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, membership: &wire.Membership{}, calledAt: permit.Never}
 	l.table.values, l.sentAt = map[string][]byte{}, map[position]time.Duration{}
 	if w.directories {
 		l.machine, l.atlas = directory.NewMachine(cellID(cell)), newAtlas(cell)
@@ -152,7 +152,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	}
 	if entry.GetTerm() > l.pages[l.last()].entry.GetTerm() {
 		w.counts.Elections++
-		l.calledAt = liveness.Never
+		l.calledAt = permit.Never
 		w.delicate()
 	}
 	if entry.GetType() != raftpb.EntryNormal {
@@ -191,7 +191,7 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 			leased.VotersChanged(entry.GetIndex())
 		}
 	}
-	l.calledAt = liveness.Never
+	l.calledAt = permit.Never
 }
 
 // reseats reports whether a change concerns only one site's identities. Such a change has no call,

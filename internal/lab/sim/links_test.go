@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -27,16 +26,20 @@ func TestAStandbyThatOnlyTheLeaderMissesInherits(t *testing.T) {
 	})
 }
 
-// The slow standbys are each other's excuse, and one of them is nearest to the leader.
+// The slow standbys' renewals pass and their writes do not. One of them is nearest to the leader.
 func TestAProvenStandbyInheritsBeforeASlowOne(t *testing.T) {
 	script(t, func(s scene) {
 		owner := s.addController(s.byName["B2"], &wire.Controller{Name: "owner", Pool: "p"}, 0)
 		s.take(owner)
 		for _, site := range []string{"A2", "C2"} {
-			s.addController(s.byName[site], &wire.Controller{Name: "slow", Pool: "p"}, 10).way = liveness.WaySlow
+			s.addController(s.byName[site], &wire.Controller{Name: "slow", Pool: "p"}, 10)
 		}
 		standby := s.addController(s.byName["D2"], &wire.Controller{Name: "standby", Pool: "p"}, 10)
-		s.runFor(10 * time.Second)
+		s.runFor(3 * time.Second)
+		for _, site := range s.at("A2", "C2") {
+			s.clog(site, time.Minute)
+		}
+		s.runFor(7 * time.Second)
 		owner.die()
 		s.await(5*time.Second, "the proven standby to inherit", func() bool { return standby.holds(key) })
 	})
@@ -50,7 +53,7 @@ func TestAStandbyBesideOneThatWasCutOffInheritsLast(t *testing.T) {
 		beside := s.addController(s.byName["A2"], &wire.Controller{Name: "beside", Pool: "p"}, 10)
 		far := s.addController(s.byName["D2"], &wire.Controller{Name: "far", Pool: "p"}, 10)
 		s.runFor(3 * time.Second)
-		owner.way = liveness.WayCut
+		owner.stalled = true
 		s.await(grantWithin, "a standby to inherit", func() bool { return beside.holds(key) || far.holds(key) })
 		require.True(t, far.holds(key))
 
@@ -77,6 +80,8 @@ func TestAControllerThatComesAfterALinkHasFailedIsConfirmed(t *testing.T) {
 }
 
 func TestRestartsOfVotersDoNotRestartALongTTL(t *testing.T) {
+	// A restart loses the waiter's subscription, which its node notices at the next touch.
+	await := knownLate(t, 2*time.Second)
 	for _, restarted := range [][]string{{"B1", "C1", "D1"}, {"A1", "B1", "C1", "D1"}} {
 		script(t, func(s scene) {
 			owner, _ := s.owner("B2", limits.MaximumTTL)
@@ -89,7 +94,7 @@ func TestRestartsOfVotersDoNotRestartALongTTL(t *testing.T) {
 				site.start()
 				s.runFor(time.Second)
 			}
-			s.await(died+13*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
+			await(s, died+13*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
 		})
 	}
 }

@@ -189,7 +189,6 @@ func TestAMachineRestoredWithItsMemoryIsExposedByPeersThatHaveSeenItGoOn(t *test
 // D1 and E1 have seen C1 go on in cell 1 alone. The write that they lack is in cell 0.
 func TestAMachineThatOneCellExposesVotesInNoOther(t *testing.T) {
 	needsRule(t, plainShape(), func(s scene) {
-		owner, h := s.owner("A2", 0)
 		restored := s.byName["C1"]
 		s.runFor(5 * time.Second)
 		restored.left = &machine{restored.copyDisk(), restored.marks}
@@ -198,7 +197,7 @@ func TestAMachineThatOneCellExposesVotesInNoOther(t *testing.T) {
 		for _, site := range s.at("D1", "E1") {
 			site.crash()
 		}
-		s.write(owner, h)
+		s.write(s.owner("A2", 0))
 		restored.returnToMachine()
 		s.staysLeaderless(s.at("C1", "D1", "E1"))
 		require.Equal(t, wire.Trust_OUTDATED, restored.members[0].core.Status().Trust, "nobody may vouch for it")
@@ -228,6 +227,8 @@ func TestFormerVotersWithNewDisksReviveNothing(t *testing.T) {
 			site.reboot()
 		}
 		s.network.breakStreams(leader)
+		// None of its tail may arrive late.
+		s.runFor(3 * time.Second)
 		s.network.heal()
 		s.awaitLeader(5 * time.Second)
 		s.owner("C2", 0)

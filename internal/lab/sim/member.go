@@ -3,12 +3,10 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"example.com/kestrel/internal/core/cell"
 	"example.com/kestrel/internal/core/directory"
-	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
@@ -94,12 +92,9 @@ func (m *member) open(config replica.Config) (err error) {
 		m.driver = m.core
 		return err
 	}
-	core, err := cell.New(config, m.site, &sync.Mutex{}, m.site.clock())
+	core, err := cell.New(config, m.site.clock())
 	if err == nil {
 		m.core, m.driver = core.Replica, core
-		if m.site.w.obeysPermits {
-			core.UsePermits(permit.Obeyed)
-		}
 	}
 	return err
 }
@@ -126,10 +121,6 @@ func (m *member) do(call func()) {
 }
 
 func (m *member) receive(from string, envelope *wire.Envelope) {
-	if core, isCell := m.driver.(*cell.Cell); isCell && envelope.Digest != nil {
-		core.Hear(m.site.clock(), from, envelope.Digest)
-		return
-	}
 	m.messages = append(m.messages, func() { m.driver.Receive(from, envelope) })
 	m.rouse()
 }

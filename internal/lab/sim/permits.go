@@ -7,7 +7,6 @@ import (
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/wire"
@@ -117,6 +116,6 @@ func (p *permits) renew(c *controller, sequence uint64, links [cellCount]link) {
 				p.holder.Attached(c.session, cellID(cell), k.attachment)
 			}
 		}
-		p.holder.Renew(now, c.session, sequence, permit.Blockage{Everywhere: c.way == liveness.WayCut})
+		p.holder.Renew(now, c.session, sequence, permit.Blockage{Everywhere: c.stalled})
 	})
 }

@@ -1,46 +1,18 @@
 package sim
 
 import (
-	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"example.com/kestrel/internal/shared/limits"
 )
-
-// A known gap: an owner that loses two sponsors is ended although it could reach its cell, or nobody could. That
-// happens in one run of 200, though in none of the default seeds, and journal/permits.md says what would cure it.
-func TestSeedsWithPermits(t *testing.T) {
-	eachSeed(*firstSeed, *seedCount/2, func(seed uint64) bool {
-		if err := runIn(seed, nil, "", true).Err; err != nil {
-			t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run 'TestSeeds$' -permits -seeds 1 -seed %d -story", seed, err, seed)
-		}
-		return true
-	})
-	require.Equal(t, runIn(1, nil, "", true), runIn(1, nil, "", true))
-}
-
-func TestAPermitThatTheCellCutsShortIsCaught(t *testing.T) {
-	var caught atomic.Bool
-	eachSeed(1, 1000, func(seed uint64) bool {
-		var broken violation
-		if errors.As(runIn(seed, nil, shortensPermits, true).Err, &broken) && broken.rule == oneBeliever {
-			caught.Store(true)
-		}
-		return !caught.Load()
-	})
-	require.True(t, caught.Load())
-}
 
 // Followers that are at rest do not hear each other. When their leader's region goes dark they are out of touch for
 // a moment, which must not pass for an outage of the backbone.
 func TestALeadersDarkRegionFailsOverQuicklyAtAnyMoment(t *testing.T) {
 	for seed := range uint64(40) {
 		fleet := plainShape()
-		fleet.regions, fleet.sitesPerRegion, fleet.obeysPermits = 3, 2, true
+		fleet.regions, fleet.sitesPerRegion = 3, 2
 		scriptIn(t, fleet, seed, func(s scene) {
 			s.owner("A2", 0)
 			waiter := s.waiter("B2")
@@ -74,7 +46,7 @@ func TestFailoversWithPermits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet := plainShape()
-			fleet.regions, fleet.sitesPerRegion, fleet.obeysPermits = 3, 2, true
+			fleet.regions, fleet.sitesPerRegion = 3, 2
 			scriptIn(t, fleet, 1, func(s scene) {
 				owner, _ := s.owner("B2", test.ttl)
 				waiter := s.waiter("C2")

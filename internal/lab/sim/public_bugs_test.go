@@ -162,11 +162,11 @@ func TestHugeExpiryIsDoneInSteps(t *testing.T) {
 		hoarder := s.addController(s.byName["C2"], &wire.Controller{Name: "hoarder"}, 0)
 		s.hoard(hoarder, leases)
 		hoarder.die()
-		before := s.cell.last()
+		before := s.entries()
 		s.await(5*time.Second, "the expiry", func() bool { return s.cell.stats().FailoverRecords == leases })
 		require.Equal(t, leases, int(s.cell.stats().FailoverRecords), "one entry fences them all")
 		s.await(time.Second, "the records to be freed", func() bool { return s.cell.stats().Orphans == 0 })
-		require.EqualValues(t, 3, s.cell.last()-before, "each entry frees a bounded share")
+		require.EqualValues(t, 3, s.entries()-before, "each entry frees a bounded share")
 		s.write(owner, h)
 	})
 }
@@ -184,8 +184,8 @@ func TestHungRenewalEndsBelief(t *testing.T) {
 	})
 }
 
-// cockroachdb/cockroach#93903: a holder that was partly cut off kept its lease.
-func TestPartlyCutOffOwnerLosesItsLease(t *testing.T) {
+// cockroachdb/cockroach#93903: a holder that was partly cut off kept a lease that it could not use.
+func TestPartlyCutOffOwnerWritesOrLosesItsLease(t *testing.T) {
 	for name, cut := range map[string]func(scene, []*site){
 		"it reaches two voters": func(s scene, region []*site) { s.network.split(region, s.at("C1", "D1", "E1")) },
 		"it hears nobody":       func(s scene, region []*site) { s.network.cut(s.except(region...), region) },
@@ -193,10 +193,10 @@ func TestPartlyCutOffOwnerLosesItsLease(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s scene) {
-				owner, _ := s.owner("B2", 0)
+				owner, h := s.owner("B2", 0)
 				waiter := s.waiter("C2")
 				cut(s, s.region(owner.site.region))
-				s.take(waiter)
+				s.writesOrIsReplaced(owner, h, waiter)
 			})
 		})
 	}

@@ -53,14 +53,9 @@ type Outcome struct {
 func Run(seed uint64, trace io.Writer) Outcome { return runWith(seed, trace, "") }
 
 func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
-	return runIn(seed, trace, planted, false)
-}
-
-func runIn(seed uint64, trace io.Writer, planted bug, obeysPermits bool) Outcome {
 	w := newWorld(seed, trace)
 	w.shape, w.bug = w.drawShape(), planted
-	w.obeysPermits = obeysPermits
-	w.directories = seed%directoryEvery == 0 && planted == "" && !obeysPermits
+	w.directories = seed%directoryEvery == 0 && planted == ""
 	return w.play(func() {
 		w.found()
 		for i := range w.controllerN {

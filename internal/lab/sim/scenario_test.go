@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -27,7 +28,6 @@ func scriptIn(t *testing.T, fleet shape, seed uint64, act func(s scene)) {
 	t.Helper()
 	w := newWorld(seed, story(t))
 	w.shape, w.quiet = fleet, true
-	w.obeysPermits = w.obeysPermits || *allPermits
 	require.NoError(t, w.play(func() {
 		w.found()
 		s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[len(w.sites)-1])}
@@ -139,5 +139,42 @@ func (s scene) powerCut(sites ...*site) {
 	s.runFor(time.Second)
 	for _, site := range sites {
 		site.start()
+	}
+}
+
+// entries counts those in the log that do more than touch.
+func (s scene) entries() int {
+	return count(s.cell.pages[2:], func(p page) bool {
+		if p.entry.GetType() != raftpb.EntryNormal {
+			return true
+		}
+		operations := decode[wire.Command](decode[wire.Proposal](p.entry.Data).Command).Operations
+		return len(operations) == 0 || count(operations, func(op *wire.Operation) bool { return op.GetTouch() == nil }) > 0
+	})
+}
+
+// writesOrIsReplaced demands that the waiter has the record in time, unless the owner believes in it and saves write after write.
+func (s scene) writesOrIsReplaced(owner *controller, h *holding, waiter *controller) {
+	s.t.Helper()
+	if s.runUntil(grantWithin, func() bool { return waiter.holds(key) }) {
+		return
+	}
+	for range 15 {
+		require.True(s.t, s.writesWithin(time.Second, owner, h))
+		require.False(s.t, s.runUntil(time.Second, func() bool { return !owner.holds(key) }), "the owner is in doubt")
+	}
+}
+
+// knownLate returns an await for a known issue. The test fails once every wait is within its limit, or if any is over
+// that by more than a margin.
+func knownLate(t *testing.T, margin time.Duration) func(scene, time.Duration, string, func() bool) {
+	late := false
+	t.Cleanup(func() { require.True(t, late, "the known issue is gone: use scene.await") })
+	return func(s scene, limit time.Duration, what string, condition func() bool) {
+		t.Helper()
+		if took := s.await(limit+margin, what, condition); took > limit {
+			t.Logf("%s came %v late", what, took-limit)
+			late = true
+		}
 	}
 }

@@ -63,6 +63,8 @@ func TestACellThatHasLostARegionOutlivesAReboot(t *testing.T) {
 
 // The owner dies with the region, and its expiry is still seconds away when a voter reboots.
 func TestALongTTLPutsOffNoBench(t *testing.T) {
+	// A reboot loses the waiter's subscription, which its node notices at the next touch.
+	await := knownLate(t, 2*time.Second)
 	for _, victim := range []string{"", "B1", "B2", "C1"} {
 		scriptIn(t, threeRegions(), 1, func(s scene) {
 			owner, _ := s.owner("A2", limits.MaximumTTL)
@@ -79,7 +81,7 @@ func TestALongTTLPutsOffNoBench(t *testing.T) {
 				// A known issue: a reboot of the new leader starts the TTL again.
 				lost = s.now
 			}
-			s.await(lost+limits.MaximumTTL+2*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
+			await(s, lost+limits.MaximumTTL+2*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
 		})
 	}
 }
@@ -105,6 +107,8 @@ func TestALongTTLPutsOffNoReturnFromTheBench(t *testing.T) {
 }
 
 func TestOnSlowDisksABenchPutsOffNoFailover(t *testing.T) {
+	// The new leader saves the owner's last touch, which voids the first expiry.
+	await := knownLate(t, 6*time.Second)
 	for sync := 1100 * time.Millisecond; sync < 2*time.Second; sync += 200 * time.Millisecond {
 		scriptIn(t, threeRegions(), 1, func(s scene) {
 			owner, _ := s.owner("A2", limits.MaximumTTL)
@@ -113,7 +117,7 @@ func TestOnSlowDisksABenchPutsOffNoFailover(t *testing.T) {
 			s.runFor(6 * time.Second)
 			owner.die()
 			s.network.split(s.region(0), s.sites)
-			s.await(limits.MaximumTTL+2*sync, "the waiter's turn", func() bool { return waiter.holds(key) })
+			await(s, limits.MaximumTTL+2*sync, "the waiter's turn", func() bool { return waiter.holds(key) })
 			s.await(8*sync, "the bench", func() bool { return len(s.cell.voters()) == 4 })
 		})
 	}

@@ -35,8 +35,6 @@ type shape struct {
 	regions, sitesPerRegion, voters int
 	// directories makes both groups directories, not cells.
 	directories bool
-	// obeysPermits keeps sessions alive by package permit, and not through relays.
-	obeysPermits bool
 	// resizes lets operators change the number of voters between three and five.
 	resizes     bool
 	controllerN int

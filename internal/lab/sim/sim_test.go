@@ -18,11 +18,10 @@ import (
 )
 
 var (
-	firstSeed  = flag.Uint64("seed", 1, "the first seed")
-	seedCount  = flag.Uint64("seeds", 133, "how many seeds to run")
-	slowGrant  = flag.Duration("slow", grantWithin, "name the seeds whose grant takes longer than this")
-	allPermits = flag.Bool("permits", false, "run TestSeeds and the scripts with permits in place of relays")
-	tracing    = flag.Bool("story", false, "print everything that happens")
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seedCount = flag.Uint64("seeds", 133, "how many seeds to run")
+	slowGrant = flag.Duration("slow", grantWithin, "name the seeds whose grant takes longer than this")
+	tracing   = flag.Bool("story", false, "print everything that happens")
 )
 
 // Fewer than maxLostShare of the runs may lose their majority to a change of voters, out of at least rateSeeds.
@@ -71,7 +70,7 @@ func TestSeeds(t *testing.T) {
 	var total Counts
 	trace := story(t)
 	check := func(seed uint64) bool {
-		outcome := runIn(seed, trace, "", *allPermits)
+		outcome := Run(seed, trace)
 		mu.Lock()
 		defer mu.Unlock()
 		total.Add(outcome.Counts)
@@ -114,6 +113,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		acknowledgesBeforeSync: savedByMajority,
 		trustsOldDisk:          replicasAgree,
 		trustsEarlierRun:       replicasAgree,
+		shortensPermits:        oneBeliever,
 		dropsDrains:            movesCarry,
 		dropsGrants:            movesCarry,
 	} {
@@ -158,9 +158,9 @@ func TestHeirsThatDoNotWaitAreCaught(t *testing.T) {
 	}
 }
 
-// Three voters in turn miss the owner for a little over its TTL. About one random run in a thousand comes to that.
-func TestStaleSilenceIsCaught(t *testing.T) {
-	for planted, expected := range map[bug]rule{"": "", countsStaleSilence: oneBeliever} {
+// The sponsors miss the owner for long enough to warn of it, and then answer it again.
+func TestAWithdrawalThatDoesNotLastIsCaught(t *testing.T) {
+	for planted, expected := range map[bug]rule{"": "", heedsWarnings: oneBeliever} {
 		w := newWorld(1, story(t))
 		w.shape, w.quiet, w.bug = plainShape(), true, planted
 		var broken violation
@@ -173,10 +173,7 @@ func TestStaleSilenceIsCaught(t *testing.T) {
 			// Such loss excuses the expiry itself, which leaves the owner's belief to be checked.
 			s.loss = 2 * mildLoss
 			for range 10 {
-				for _, voter := range s.at("B1", "C1", "D1") {
-					s.after(2200*time.Millisecond, s.network.cut(s.region(4), []*site{voter}))
-					s.runFor(1200 * time.Millisecond)
-				}
+				s.after(time.Second, s.network.cut(s.at("E2"), s.sites))
 				s.runFor(10 * time.Second)
 			}
 		}).Err

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/liveness"
-	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/core/stream"
@@ -45,13 +43,11 @@ type site struct {
 	date   int64
 	damage [cellCount]damage
 
-	members  [cellCount]*member
-	renewals *liveness.Node
-	permits  *permits
-	armed    time.Duration
-	router   *router
-	gauge    strain.Gauge
-	exposed  replica.Exposures
+	members [cellCount]*member
+	permits *permits
+	router  *router
+	gauge   strain.Gauge
+	exposed replica.Exposures
 	// warmed counts the calls of Warm.
 	warmed int
 	// replies holds what to do with the answer to each request that has gone round the router.
@@ -97,19 +93,11 @@ func (s *site) start() {
 	}
 	s.w.tell("%s starts", s)
 	// A node's clock starts at zero with its process.
-	s.up, s.replies, s.armed = true, map[uint64]func(*wire.Reply){}, liveness.Never
+	s.up, s.replies = true, map[uint64]func(*wire.Reply){}
 	s.offset -= s.clock()
 	s.router, s.gauge = s.newRouter(), strain.Gauge{}
 	s.exposed = replica.Exposures{}
-	// Every other region has collectors, as if it were large.
-	layout := &relays.Layout{RelayCount: 1, CollectorCount: s.region % 2}
-	for _, candidate := range slices.Backward(s.w.region(s.region)) {
-		layout.Ring = append(layout.Ring, candidate.name)
-	}
-	s.renewals = liveness.NewNode(s, &s.roster, s.name, func() *relays.Layout { return layout })
-	if s.w.obeysPermits {
-		s.permits = s.newPermits()
-	}
+	s.permits = s.newPermits()
 	for cell := range cellCount {
 		if s.images[cell] != nil || s.founds[cell] != nil {
 			s.startMember(cell)
@@ -154,18 +142,7 @@ func (s *site) deliver(p packet) {
 		case transport.KindBreak:
 			s.router.with(func() { s.router.core.Broke(p.from.name) })
 		default:
-			message := decode[wire.RenewalMessage](p.payload)
-			if message.Sponsor != nil {
-				s.permits.receive(p.from.name, message.Sponsor)
-				return
-			}
-			news := s.renewals.Receive(s.clock(), p.from.name, message)
-			s.advanceRenewals()
-			for _, confirmation := range news {
-				if c := s.w.controller(confirmation.Session); c != nil {
-					c.run(func() { c.confirm(confirmation) })
-				}
-			}
+			s.permits.receive(p.from.name, decode[wire.RenewalMessage](p.payload).Sponsor)
 		}
 	})
 }
@@ -173,7 +150,7 @@ func (s *site) deliver(p packet) {
 func (s *site) toMember(p packet) {
 	envelope := &wire.Envelope{}
 	must(envelope.UnmarshalVTUnsafe(p.payload))
-	s.w.tamper(p, envelope)
+	s.w.tamper(envelope)
 	cell := cellOf(envelope.Group)
 	s.w.model.noteRequest(envelope.Request)
 	if s.members[cell] == nil && envelope.GetHeartbeat().GetNamesYou() {
@@ -183,18 +160,6 @@ func (s *site) toMember(p packet) {
 		m.receive(p.from.name, envelope)
 	} else if envelope.Request != nil {
 		s.Reply(p.from.name, replica.PathRequest, stream.Refusal(envelope, wire.Reply_NO_REPLICA))
-	}
-}
-
-func (s *site) advanceRenewals() {
-	if next := s.renewals.Advance(s.clock()); next < s.armed {
-		s.armed = next
-		s.after(next-s.clock(), func() {
-			if s.armed == next {
-				s.armed = liveness.Never
-				s.advanceRenewals()
-			}
-		})
 	}
 }
 
@@ -222,12 +187,12 @@ func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
 // Warm implements replica.Network. Simulated links have no congestion window.
 func (s *site) Warm(string) { s.warmed++ }
 
-// ToVoter implements liveness.Network.
+// ToVoter implements permit.Network.
 func (s *site) ToVoter(to string, envelope *wire.Envelope) {
 	s.Send(to, replica.PathDatagram, envelope)
 }
 
-// ToNode implements liveness.Network.
+// ToNode implements permit.Network.
 func (s *site) ToNode(to string, message *wire.RenewalMessage) {
 	s.w.tellMessage(s, to, message)
 	s.w.network.send(s, to, replica.PathDatagram, transport.KindRenewal, wire.Encode(message))

@@ -43,16 +43,16 @@ func TestSnapshotOutlastsChangesOfLeader(t *testing.T) {
 	})
 }
 
-// Each new round voids the reports of silence, and lengthens the log that the voter is chasing.
-func TestVoterAsksForNoRoundsWhileItCopiesTheState(t *testing.T) {
+// Each entry would lengthen the log that the voter is chasing.
+func TestVoterProposesNothingWhileItCopiesTheState(t *testing.T) {
 	script(t, func(s scene) {
 		lagging := s.byName["D1"]
 		s.lagBehind(lagging)
 		lagging.crash()
 		lagging.start()
-		last := s.cell.last()
+		before := s.entries()
 		s.await(time.Minute, "the snapshot", func() bool { return s.counts.Snapshots > 0 })
-		require.LessOrEqual(t, s.cell.last(), last+2)
+		require.LessOrEqual(t, s.entries(), before+2)
 		s.healAll()
 	})
 }

@@ -13,23 +13,27 @@ import (
 
 // B2 wakes deaf, reads the heartbeats that had waited for it, and says that it hears the leader.
 func TestNoVoteMovesToASiteThatOnlySeemsToHear(t *testing.T) {
-	scriptIn(t, threeVoters(), 1, func(s scene) {
-		// The change waits for this owner's expiry.
-		owner, _ := s.owner("A2", 5*time.Second)
-		owner.die()
-		s.operator.desire(0, []string{"A1", "B2", "C1"})
-		s.runFor(3 * time.Second)
-		require.Len(t, s.cell.membership.Learners, 1)
-		s.byName["B2"].pause(time.Minute)
-		s.runFor(500 * time.Millisecond)
-		s.network.cut(s.sites, s.at("B2"))
-		s.network.split(s.at("C1"), s.sites)
-		s.await(5*time.Second, "the expiry", func() bool { return s.counts.Expiries > 0 })
-		s.byName["B2"].resume()
-		s.runFor(3 * time.Second)
-		s.take(s.newcomer("A2"))
-		s.healAll()
-	})
+	// It falls asleep at each moment of its time as a learner.
+	for after, promoted := time.Duration(0), false; !promoted; after += 20 * time.Millisecond {
+		scriptIn(t, threeVoters(), 1, func(s scene) {
+			s.operator.desire(0, []string{"A1", "B2", "C1"})
+			s.awaitMoment(3*time.Second, "the learner", func() bool { return len(s.cell.membership.Learners) == 1 })
+			s.runFor(after)
+			s.byName["B2"].pause(time.Minute)
+			s.runFor(time.Second)
+			if promoted = s.counts.VoterChanges > 0; promoted {
+				require.Positive(t, after)
+				return
+			}
+			s.network.cut(s.sites, s.at("B2"))
+			s.network.split(s.at("C1"), s.sites)
+			s.runFor(1500 * time.Millisecond)
+			s.byName["B2"].resume()
+			s.runFor(3 * time.Second)
+			s.take(s.newcomer("A2"))
+			s.healAll()
+		})
+	}
 }
 
 func TestNoStepOfAChangeLetsOneRegionOutvoteTheRest(t *testing.T) {
@@ -146,7 +150,7 @@ func TestReseatingPutsOffNoExpiry(t *testing.T) {
 	})
 }
 
-// D1 and E1 have not heard the owner for long, and become a majority. It believes on the word of the others.
+// D1 and E1 have not heard the owner for long, and become a majority. It has a permit from the others, and is then cut off.
 func TestNewMajorityOutwaitsWhatTheOldAcknowledged(t *testing.T) {
 	fleet := plainShape()
 	fleet.resizes = true
@@ -157,6 +161,8 @@ func TestNewMajorityOutwaitsWhatTheOldAcknowledged(t *testing.T) {
 		s.runFor(8 * time.Second)
 		require.True(t, owner.holds(key))
 		s.operator.desire(0, []string{"A1", "D1", "E1"})
+		s.await(grantWithin, "the change", func() bool { return len(s.cell.voters()) == 3 })
+		s.network.split(s.at("B2"), s.sites)
 		s.take(waiter)
 	})
 }
@@ -181,7 +187,7 @@ func TestLaggingVoterDismissesNobodyThatALaterMembershipNames(t *testing.T) {
 	})
 }
 
-// The owner believes on the word of A1, B1 and C1. Without C1, only E2 stands between it and an expiry.
+// The owner is cut off with a permit that the new voter has not seen.
 func TestNewVoterOutwaitsWhatItsPredecessorAcknowledged(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 6*time.Second)
@@ -190,6 +196,8 @@ func TestNewVoterOutwaitsWhatItsPredecessorAcknowledged(t *testing.T) {
 		s.runFor(8 * time.Second)
 		require.True(t, owner.holds(key))
 		s.addOperator(s.byName["A2"]).desire(0, []string{"A1", "B1", "D1", "E1", "E2"})
+		s.await(grantWithin, "the change", func() bool { return slices.Contains(s.cell.voters(), s.byName["E2"]) })
+		s.network.split(s.at("B2"), s.sites)
 		s.take(waiter)
 	})
 }

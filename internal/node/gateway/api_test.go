@@ -13,6 +13,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
@@ -179,8 +180,10 @@ func TestConfirmationWaitsForTheRevocationBeforeIt(t *testing.T) {
 	_, err = api.Revoke(c.ctx, &kestrelv1.RevokeRequest{Key: "east/a", Force: true})
 	require.NoError(t, err)
 	c.awaitApplied(east)
-	before := sequence
-	for range 4 {
+	// The node learns of it with its next touch.
+	untilTouch := uint64(permit.OverdueAfter/limits.RenewalPeriod) + 2
+	before := sequence + untilTouch
+	for range untilTouch + 4 {
 		require.LessOrEqual(t, confirmed().Sequence, before)
 	}
 

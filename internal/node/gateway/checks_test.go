@@ -37,7 +37,7 @@ func TestAWaiterIsSentALargePageOnceItsOwnerIsCutOff(t *testing.T) {
 	for len(pages) == 0 {
 		waiter.renew(api)
 		owner.sequence++
-		_, err = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: owner.open.Session, Sequence: owner.sequence, Stalled: true})
+		_, err = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: owner.open.Session, Sequence: owner.sequence, Stalled: owner.sequence > 10})
 		require.NoError(t, err)
 		time.Sleep(limits.RenewalPeriod)
 	}

@@ -113,8 +113,8 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 	}
 	caller := route.NewCaller(route.Config{Site: site, Network: network, Topology: layout, Table: table})
 	replicas, err := host.New(host.Config{
-		Retired: func(group.ID) bool { return false },
-		Site:    site, DataDir: c.t.TempDir(), MarkDir: c.t.TempDir(), Network: network, Topology: layout, Roster: table,
+		Retired: func(group.ID) bool { return false }, Submit: caller.Submit,
+		Site: site, DataDir: c.t.TempDir(), MarkDir: c.t.TempDir(), Network: network, Topology: layout, Roster: table,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("site", site), Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(c.t, err)

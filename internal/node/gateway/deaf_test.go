@@ -30,8 +30,9 @@ func TestAnHeirIsReplacedOnlyIfNoLargeMessageReachesItsSite(t *testing.T) {
 			require.NoError(t, err)
 			_, err = api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: opened.Session, Key: "east/a", Queue: true, RequestId: 1})
 			require.NoError(t, err)
+			arrives := time.Now().Add(6 * time.Second)
 			c.hub.Drop(func(m transporttest.Message) bool {
-				return m.To == site && m.Lane != transport.LaneDatagram && len(m.Payload) > 1000 && (holed || len(m.Payload) > 4<<10)
+				return m.To == site && m.Lane != transport.LaneDatagram && len(m.Payload) > 1000 && (holed || len(m.Payload) > 4<<10 && time.Now().Before(arrives))
 			})
 			require.NoError(t, lease.Release(c.ctx))
 			sequence := uint64(0)

@@ -163,17 +163,6 @@ func (s *session) expect(l *link, newest uint64) {
 	}
 }
 
-// addOwing adds the cells whose events have been owed to the node since before a time.
-func (s *session) addOwing(cells map[group.ID]bool, before time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for cell, l := range s.links {
-		if r := l.reading; r != nil && !r.owedSince.IsZero() && r.owedSince.Before(before) {
-			cells[cell] = true
-		}
-	}
-}
-
 // pushed takes a page of a reading. After a failure the next renewal subscribes again.
 func (s *session) pushed(l *link, r *reading, push route.Response) {
 	answer, err := push.Answer()

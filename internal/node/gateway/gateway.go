@@ -23,7 +23,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/route"
@@ -45,12 +45,10 @@ type Renewals interface {
 	Follow(session uint64, cell group.ID, holds bool)
 	Attached(session uint64, cell group.ID, attachment uint64)
 	Behind(session uint64, cells []group.ID)
-	BeliefLasts(ttl time.Duration) time.Duration
 	Unfollow(session uint64, cell group.ID)
-	Renew(session, sequence uint64, way liveness.Way, only ...group.ID)
+	Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID)
 	UntilBeat() time.Duration
-	SetWays(ways map[group.ID]liveness.Way)
-	Unheard(wait time.Duration) []group.ID
+	Trouble() permit.Trouble
 	Close(session uint64)
 }
 
@@ -78,7 +76,6 @@ type Server struct {
 	metrics  *metrics
 	surveyor *surveyor
 	reporter reporter
-	reach    reach
 	// named is the neighbours as of the last upkeep. Each change makes a new slice.
 	named atomic.Pointer[[]string]
 	// leaving ends when the node starts to stop.
@@ -131,12 +128,13 @@ func (g *Server) Run(ctx context.Context) error {
 	surveying.Go(func() { g.surveyor.run(ctx) })
 	defer surveying.Wait()
 	var kept []string
-	var paths renewalPaths
+	var sponsors firstSponsors
+	var trouble permit.Trouble
 	for {
 		var again <-chan time.Time
 		now, sessions := time.Now(), g.allSessions()
-		if within := g.watchReach(sessions, now); len(sessions) > 0 {
-			again = time.After(sleep.ToBeat(within))
+		if len(sessions) > 0 {
+			again = time.After(sleep.ToBeat(upkeepPeriod))
 		}
 		for _, s := range sessions {
 			if s.abandoned(now) {
@@ -148,7 +146,8 @@ func (g *Server) Run(ctx context.Context) error {
 		g.reviewNeighbours()
 		g.report(sessions, now)
 		kept = g.keepConnections(sessions, kept)
-		paths.keep(g.config)
+		sponsors.keep(g.config)
+		trouble = g.logTrouble(trouble)
 		g.config.Caller.KeepDoors(len(sessions) > 0)
 		select {
 		case <-ctx.Done():

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
 // readAfter is how long a client that goes on renewing is given to read what it has been sent.
-const readAfter = limits.MaximumTTL
+const readAfter = permit.Longest
 
 // unreported is the notices that a client has been sent, and that their cell keeps as unread.
 type unreported struct {

@@ -106,6 +106,8 @@ type session struct {
 	briefRepeats      bool
 	// owing is the cells whose events the node's renewer has been told are overdue.
 	owing []group.ID
+	// blocked is the cells in which it earned no permit at its last renewal, as its client names them.
+	blocked []uint64
 	// pages is the events that wait to be sent, at most one answer for each link.
 	pages []page
 	// answers has yet to be confirmed to the cells, and withdrawn holds the leases that are about to be cancelled.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -74,8 +75,7 @@ func (s *session) cancelWithdrawn(l *link, result *wire.Result) {
 			continue
 		}
 		s.withdrawn[name] = true
-		belief := s.server.config.Renewals.BeliefLasts(time.Duration(max(s.controller.TtlMs, result.TtlMs)) * time.Millisecond)
-		time.AfterFunc(belief+withdrawalMargin, func() {
+		time.AfterFunc(permit.Longest+withdrawalMargin, func() {
 			s.mu.Lock()
 			defer s.unlock()
 			if delete(s.withdrawn, name); !s.closed {

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"sync"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -43,10 +45,10 @@ func newMetrics(h *Host) *metrics {
 			Buckets: []float64{1, 1.5, 1.75, 2, 2.5, 3, 5, 10, 15, 60, 600},
 		}),
 		renewalDatagrams: factory.NewCounter(prometheus.CounterOpts{
-			Name: "kestrel_renewal_datagrams_total", Help: "Renewals, digests and their answers sent.",
+			Name: "kestrel_renewal_datagrams_total", Help: "Renewals, their answers and withdrawals sent.",
 		}),
 		renewalBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "kestrel_renewal_bytes_total", Help: "Payload bytes of renewals, digests and their answers sent.",
+			Name: "kestrel_renewal_bytes_total", Help: "Payload bytes of renewals, their answers and withdrawals sent.",
 		}),
 	}
 }
@@ -54,4 +56,23 @@ func newMetrics(h *Host) *metrics {
 func (m *metrics) countRenewal(bytes int) {
 	m.renewalDatagrams.Inc()
 	m.renewalBytes.Add(float64(bytes))
+}
+
+func countPermits(h *Host, holder *holder, sponsor *sponsor) {
+	factory := promauto.With(h.Metrics)
+	count := func(name, help string, guard sync.Locker, value *uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_permit_" + name + "_total", Help: help}, func() float64 {
+			guard.Lock()
+			defer guard.Unlock()
+			return float64(*value)
+		})
+	}
+	count("touches", "Touches sent.", &holder.mu, &holder.core.Touches)
+	count("unnamed", "Permits asked for that name no supports.", &holder.mu, &holder.core.Unnamed)
+	count("replacements", "Silent sponsors replaced.", &holder.mu, &holder.core.Replacements)
+	count("doubts", "Times that a renewing owner outlived a cell's confirmations.", &holder.mu, &holder.core.Doubts)
+	count("warnings", "Silent sessions of which this sponsor has warned.", &sponsor.mu, &sponsor.core.Warnings)
+	count("withdrawals", "Supports withdrawn.", &sponsor.mu, &sponsor.core.Withdrawals)
+	count("mistakes", "Supports withdrawn from sessions that were soon heard again.", &sponsor.mu, &sponsor.core.Mistakes)
+	count("abstentions", "Judgements put off for unread datagrams.", &sponsor.mu, &sponsor.core.Abstentions)
 }

@@ -1,0 +1,47 @@
+package permit
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+)
+
+// OverdueAfter is when a node tells its controllers to look for another: a touch is still unanswered, and the next is due.
+// The permit then has 4 s left for the move. Nobody is ended for it.
+const OverdueAfter = touchEvery
+
+func (c *cell) overdue(now time.Duration) bool { return now-OverdueAfter >= c.askedAt }
+
+// Overdue lists the session's cells that leave the node's touches unanswered.
+func (h *Holder) Overdue(now time.Duration, id uint64) (cells []group.ID) {
+	if s := h.session(id); s != nil {
+		for _, l := range s.links {
+			if l.cell.overdue(now) {
+				cells = append(cells, l.cell.id)
+			}
+		}
+	}
+	return cells
+}
+
+// Trouble is what an operator should know of a node's permits.
+type Trouble struct {
+	// Cut lists the cells that have answered no touch for so long that their permits are about to run out.
+	Cut []group.ID
+	// Deaf says that some session's renewals get no answer from its sponsors.
+	Deaf bool
+}
+
+// Trouble changes nothing.
+func (h *Holder) Trouble(now time.Duration) (trouble Trouble) {
+	for _, c := range h.cells {
+		if len(c.links) > 0 && c.overdue(now-unsupportedAfter) {
+			trouble.Cut = append(trouble.Cut, c.id)
+		}
+	}
+	trouble.Deaf = slices.ContainsFunc(h.sessions, func(s *session) bool {
+		return len(s.panels) > 0 && now-s.newest().at <= touchGap && s.deaf(now)
+	})
+	return trouble
+}
