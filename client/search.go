@@ -34,6 +34,35 @@ type Query struct {
 	Count bool
 	// Explain fills in [Answer.Pulls].
 	Explain bool
+	// TrustNearClocks spares a query that its own region can meet the round trip to the farthest region. Ages then hold as long as
+	// the node or a member that it pulls has kept time, so leave it off if a whole region can freeze with its clocks (journal/search-time.md).
+	TrustNearClocks bool
+	// MaxPer is the most hosts to return for each value of Per: "site", "region" or a name that hosts report.
+	MaxPer int
+	Per    string
+	// Near puts the hosts of a site first, then those of its region, and then other regions' by round trip. It excludes OrderBy.
+	Near string
+	// AmongBest draws the hosts at random from so many of the best by OrderBy, so that rivals seldom choose the same.
+	AmongBest int
+	// GroupBy or Sum returns [Answer.Totals] in place of the hosts: one for each value of GroupBy,
+	// which is like Per, with the sums of up to eight attributes.
+	GroupBy string
+	Sum     []string
+}
+
+// Total is the matches that have one value of [Query.GroupBy]. Key is empty for those that lack the name.
+type Total struct {
+	Key   string
+	Hosts int
+	Sums  map[string]float64
+}
+
+// Census counts the hosts of the places that a search asked, whether or not they match.
+type Census struct {
+	// Expected includes the hosts that are Silent at a site that was heard, and those that were Unreachable with their sites.
+	Expected, Silent, Unreachable int
+	// UnreachableSites includes those whose hosts the nodes asked have never heard of, and so could not count.
+	UnreachableSites int
 }
 
 // Host is one report that satisfies the whole query.
@@ -119,9 +148,11 @@ type Answer struct {
 	Count      int
 	Incomplete bool
 	Missing    []Gap
-	// Absent has the places with lost hosts that do not make the answer incomplete, since it has no
-	// order and has met its limit without them.
+	// Absent has the gaps that do not make the answer incomplete, since it has no order and has met its limit.
 	Absent []Gap
+	Census Census
+	// Totals are sorted by key.
+	Totals []Total
 	// LimitReached says that more hosts may match.
 	LimitReached bool
 	// UnknownNames are names in the query that no host searched has reported. If that is why an
@@ -210,13 +241,17 @@ func (q Query) request() (*kestrelv1.SearchRequest, error) {
 	if q.Limit < 0 || int64(q.Limit) > math.MaxUint32 {
 		return nil, failf(ErrInvalid, "the limit %d is out of range", q.Limit)
 	}
+	if min(q.MaxPer, q.AmongBest) < 0 || int64(max(q.MaxPer, q.AmongBest)) > math.MaxUint32 {
+		return nil, failf(ErrInvalid, "the most hosts for each value, %d, or the number of the best, %d, is out of range", q.MaxPer, q.AmongBest)
+	}
 	if q.MaxAge != 0 && (q.MaxAge < time.Millisecond || q.MaxAge > handover.Window) {
 		return nil, failf(ErrInvalid, "the maximum age is %v: it must be from 1ms to %v", q.MaxAge, handover.Window)
 	}
 	return &kestrelv1.SearchRequest{
 		Query: q.Where, Limit: uint32(q.Limit), OrderBy: q.OrderBy, Descending: q.Descending,
 		MaxAgeMs: uint32(q.MaxAge.Milliseconds()), Sites: q.Sites, Regions: q.Regions,
-		Count: q.Count, Explain: q.Explain, Compact: true,
+		Count: q.Count, Explain: q.Explain, Compact: true, TrustNearClocks: q.TrustNearClocks,
+		Per: q.Per, MaxPer: uint32(q.MaxPer), Near: q.Near, AmongBest: uint32(q.AmongBest), GroupBy: q.GroupBy, Sum: q.Sum,
 	}, nil
 }
 
@@ -233,6 +268,11 @@ func (e *searchStream) answer(cut *handover.Cut, at time.Time, now clock.Time) *
 	answer := &Answer{
 		Count: verdict.Count, Incomplete: len(verdict.Missing) > 0, LimitReached: verdict.LimitReached,
 		UnknownNames: e.summary.UnknownNames, At: at, Missing: gapsOf(verdict.Missing), Absent: gapsOf(verdict.Absent),
+	}
+	census := e.summary.Census
+	answer.Census = Census{int(census.GetExpected()), int(census.GetSilent()), int(census.GetUnreachable()), int(census.GetUnreachableSites())}
+	for _, total := range verdict.Totals {
+		answer.Totals = append(answer.Totals, Total{total.Key, total.Hosts, total.Named(e.sum)})
 	}
 	for _, pull := range e.summary.Pulls {
 		answer.Pulls = append(answer.Pulls, Pull{pull.Region, pull.Group, pull.Member, int(pull.Scanned), int(pull.Returned)})

@@ -20,6 +20,8 @@ type searchStream struct {
 	pages [][]table.Row
 	rows  int
 	ended bool
+	// sum has the attributes that the request adds up.
+	sum []string
 	// summary is that of the last page, and written a lower bound on when the node wrote that.
 	summary       *kestrelv1.SearchSummary
 	sent, written clock.Time
@@ -32,7 +34,7 @@ func openSearch(ctx context.Context, find nodeFinder, request *kestrelv1.SearchR
 	if err != nil {
 		return nil, err
 	}
-	s, request := &searchStream{sent: clock.Now()}, proto.CloneOf(request)
+	s, request := &searchStream{sent: clock.Now(), sum: request.Sum}, proto.CloneOf(request)
 	request.DateUs = time.Now().UnixMicro()
 	if s.from, err = kestrelv1.NewHostSearchClient(node.data).Search(ctx, request, generatedCodec); err != nil {
 		return nil, ReadError(err)

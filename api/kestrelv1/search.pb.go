@@ -97,7 +97,7 @@ func (x Coverage_Gap) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Coverage_Gap.Descriptor instead.
 func (Coverage_Gap) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{8, 0}
+	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // NodeClock is a reading of a node's monotonic clock.
@@ -468,7 +468,19 @@ type SearchRequest struct {
 	Compact bool `protobuf:"varint,10,opt,name=compact,proto3" json:"compact,omitempty"`
 	// Optional: the caller's date, in microseconds since 1970. It can show a node that it was frozen with
 	// all its clocks. The first calls with a date over a second ahead of the node's take five seconds.
-	DateUs        int64 `protobuf:"varint,11,opt,name=date_us,json=dateUs,proto3" json:"date_us,omitempty"`
+	DateUs int64 `protobuf:"varint,11,opt,name=date_us,json=dateUs,proto3" json:"date_us,omitempty"`
+	// Ask no other region for the time, and heed no date. Ages then hold as long as the node or a member that it pulls has kept time.
+	TrustNearClocks bool `protobuf:"varint,12,opt,name=trust_near_clocks,json=trustNearClocks,proto3" json:"trust_near_clocks,omitempty"`
+	// Return at most max_per hosts for each value of per: "site", "region" or a name that hosts report.
+	Per    string `protobuf:"bytes,13,opt,name=per,proto3" json:"per,omitempty"`
+	MaxPer uint32 `protobuf:"varint,14,opt,name=max_per,json=maxPer,proto3" json:"max_per,omitempty"`
+	// A site whose hosts come first, then those of its region, and then other regions' by round trip. Not with order_by.
+	Near string `protobuf:"bytes,15,opt,name=near,proto3" json:"near,omitempty"`
+	// With order_by and limit: draw the hosts at random from so many of the best.
+	AmongBest uint32 `protobuf:"varint,16,opt,name=among_best,json=amongBest,proto3" json:"among_best,omitempty"`
+	// Either returns totals in place of hosts: one for each value of group_by, which is like per, with the sums of up to eight attributes.
+	GroupBy       string   `protobuf:"bytes,17,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	Sum           []string `protobuf:"bytes,18,rep,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +590,55 @@ func (x *SearchRequest) GetDateUs() int64 {
 		return x.DateUs
 	}
 	return 0
+}
+
+func (x *SearchRequest) GetTrustNearClocks() bool {
+	if x != nil {
+		return x.TrustNearClocks
+	}
+	return false
+}
+
+func (x *SearchRequest) GetPer() string {
+	if x != nil {
+		return x.Per
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetMaxPer() uint32 {
+	if x != nil {
+		return x.MaxPer
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetNear() string {
+	if x != nil {
+		return x.Near
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetAmongBest() uint32 {
+	if x != nil {
+		return x.AmongBest
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetGroupBy() string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetSum() []string {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
 }
 
 // FoundHost is one report that satisfies the query.
@@ -746,9 +807,11 @@ type SearchSummary struct {
 	Coverage []*Coverage `protobuf:"bytes,7,rep,name=coverage,proto3" json:"coverage,omitempty"`
 	// The search stopped before it had seen every match.
 	Truncated bool `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	// Places with lost hosts that do not make the answer incomplete, since it has no order and has met
-	// its limit without them.
-	Absent        []*Coverage `protobuf:"bytes,9,rep,name=absent,proto3" json:"absent,omitempty"`
+	// Gaps that do not make the answer incomplete, since it has no order and has met its limit.
+	Absent []*Coverage `protobuf:"bytes,9,rep,name=absent,proto3" json:"absent,omitempty"`
+	Census *HostCensus `protobuf:"bytes,10,opt,name=census,proto3" json:"census,omitempty"`
+	// Sorted by key.
+	Totals        []*HostTotal `protobuf:"bytes,11,rep,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +909,163 @@ func (x *SearchSummary) GetAbsent() []*Coverage {
 	return nil
 }
 
+func (x *SearchSummary) GetCensus() *HostCensus {
+	if x != nil {
+		return x.Census
+	}
+	return nil
+}
+
+func (x *SearchSummary) GetTotals() []*HostTotal {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+// HostCensus counts the hosts of the places that were asked, whether or not they match.
+type HostCensus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All that have not retired, with the silent and the unreachable ones.
+	Expected uint32 `protobuf:"varint,1,opt,name=expected,proto3" json:"expected,omitempty"`
+	// Those that are late or lost at a site that was heard.
+	Silent uint32 `protobuf:"varint,2,opt,name=silent,proto3" json:"silent,omitempty"`
+	// Those of the sites that were not heard, as far as the nodes asked knew of them.
+	Unreachable      uint32 `protobuf:"varint,3,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	UnreachableSites uint32 `protobuf:"varint,4,opt,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HostCensus) Reset() {
+	*x = HostCensus{}
+	mi := &file_kestrel_v1_search_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostCensus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostCensus) ProtoMessage() {}
+
+func (x *HostCensus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_search_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostCensus.ProtoReflect.Descriptor instead.
+func (*HostCensus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HostCensus) GetExpected() uint32 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
+func (x *HostCensus) GetSilent() uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return 0
+}
+
+func (x *HostCensus) GetUnreachable() uint32 {
+	if x != nil {
+		return x.Unreachable
+	}
+	return 0
+}
+
+func (x *HostCensus) GetUnreachableSites() uint32 {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return 0
+}
+
+// HostTotal is the matches that have one value of SearchRequest.group_by.
+type HostTotal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the hosts that lack the name.
+	Key   string             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Hosts uint32             `protobuf:"varint,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Sums  map[string]float64 `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// That of the oldest report.
+	AgeMs         uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostTotal) Reset() {
+	*x = HostTotal{}
+	mi := &file_kestrel_v1_search_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostTotal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostTotal) ProtoMessage() {}
+
+func (x *HostTotal) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_search_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostTotal.ProtoReflect.Descriptor instead.
+func (*HostTotal) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HostTotal) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *HostTotal) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *HostTotal) GetSums() map[string]float64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *HostTotal) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // Coverage describes a site or, if site is empty, the other sites of a region.
 type Coverage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +1082,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_kestrel_v1_search_proto_msgTypes[8]
+	mi := &file_kestrel_v1_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1094,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_search_proto_msgTypes[8]
+	mi := &file_kestrel_v1_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1107,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Coverage) GetRegion() string {
@@ -946,7 +1166,7 @@ type GroupPull struct {
 
 func (x *GroupPull) Reset() {
 	*x = GroupPull{}
-	mi := &file_kestrel_v1_search_proto_msgTypes[9]
+	mi := &file_kestrel_v1_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1178,7 @@ func (x *GroupPull) String() string {
 func (*GroupPull) ProtoMessage() {}
 
 func (x *GroupPull) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_search_proto_msgTypes[9]
+	mi := &file_kestrel_v1_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1191,7 @@ func (x *GroupPull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPull.ProtoReflect.Descriptor instead.
 func (*GroupPull) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupPull) GetRegion() string {
@@ -1050,7 +1270,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
 	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1a\n" +
-	"\benrolled\x18\x05 \x01(\bR\benrolled\"\xa7\x02\n" +
+	"\benrolled\x18\x05 \x01(\bR\benrolled\"\xde\x03\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +
@@ -1066,7 +1286,15 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\aexplain\x18\t \x01(\bR\aexplain\x12\x18\n" +
 	"\acompact\x18\n" +
 	" \x01(\bR\acompact\x12\x17\n" +
-	"\adate_us\x18\v \x01(\x03R\x06dateUs\"\xae\x02\n" +
+	"\adate_us\x18\v \x01(\x03R\x06dateUs\x12*\n" +
+	"\x11trust_near_clocks\x18\f \x01(\bR\x0ftrustNearClocks\x12\x10\n" +
+	"\x03per\x18\r \x01(\tR\x03per\x12\x17\n" +
+	"\amax_per\x18\x0e \x01(\rR\x06maxPer\x12\x12\n" +
+	"\x04near\x18\x0f \x01(\tR\x04near\x12\x1d\n" +
+	"\n" +
+	"among_best\x18\x10 \x01(\rR\tamongBest\x12\x19\n" +
+	"\bgroup_by\x18\x11 \x01(\tR\agroupBy\x12\x10\n" +
+	"\x03sum\x18\x12 \x03(\tR\x03sum\"\xae\x02\n" +
 	"\tFoundHost\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -1085,7 +1313,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05hosts\x18\x01 \x03(\v2\x15.kestrel.v1.FoundHostR\x05hosts\x12\x1b\n" +
 	"\twaited_us\x18\x02 \x01(\x03R\bwaitedUs\x123\n" +
 	"\asummary\x18\x03 \x01(\v2\x19.kestrel.v1.SearchSummaryR\asummary\x12\x18\n" +
-	"\acompact\x18\x04 \x01(\fR\acompact\"\xea\x02\n" +
+	"\acompact\x18\x04 \x01(\fR\acompact\"\xc9\x03\n" +
 	"\rSearchSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1e\n" +
 	"\n" +
@@ -1097,7 +1325,24 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05pulls\x18\x06 \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x120\n" +
 	"\bcoverage\x18\a \x03(\v2\x14.kestrel.v1.CoverageR\bcoverage\x12\x1c\n" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x12,\n" +
-	"\x06absent\x18\t \x03(\v2\x14.kestrel.v1.CoverageR\x06absent\"\xc6\x02\n" +
+	"\x06absent\x18\t \x03(\v2\x14.kestrel.v1.CoverageR\x06absent\x12.\n" +
+	"\x06census\x18\n" +
+	" \x01(\v2\x16.kestrel.v1.HostCensusR\x06census\x12-\n" +
+	"\x06totals\x18\v \x03(\v2\x15.kestrel.v1.HostTotalR\x06totals\"\x8f\x01\n" +
+	"\n" +
+	"HostCensus\x12\x1a\n" +
+	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x16\n" +
+	"\x06silent\x18\x02 \x01(\rR\x06silent\x12 \n" +
+	"\vunreachable\x18\x03 \x01(\rR\vunreachable\x12+\n" +
+	"\x11unreachable_sites\x18\x04 \x01(\rR\x10unreachableSites\"\xb8\x01\n" +
+	"\tHostTotal\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x123\n" +
+	"\x04sums\x18\x03 \x03(\v2\x1f.kestrel.v1.HostTotal.SumsEntryR\x04sums\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x1a7\n" +
+	"\tSumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc6\x02\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -1143,7 +1388,7 @@ func file_kestrel_v1_search_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_kestrel_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_kestrel_v1_search_proto_goTypes = []any{
 	(Coverage_Gap)(0),      // 0: kestrel.v1.Coverage.Gap
 	(*NodeClock)(nil),      // 1: kestrel.v1.NodeClock
@@ -1154,37 +1399,43 @@ var file_kestrel_v1_search_proto_goTypes = []any{
 	(*FoundHost)(nil),      // 6: kestrel.v1.FoundHost
 	(*SearchPage)(nil),     // 7: kestrel.v1.SearchPage
 	(*SearchSummary)(nil),  // 8: kestrel.v1.SearchSummary
-	(*Coverage)(nil),       // 9: kestrel.v1.Coverage
-	(*GroupPull)(nil),      // 10: kestrel.v1.GroupPull
-	nil,                    // 11: kestrel.v1.HostReport.AttrsEntry
-	nil,                    // 12: kestrel.v1.HostReport.LabelsEntry
-	nil,                    // 13: kestrel.v1.FoundHost.AttrsEntry
-	nil,                    // 14: kestrel.v1.FoundHost.LabelsEntry
+	(*HostCensus)(nil),     // 9: kestrel.v1.HostCensus
+	(*HostTotal)(nil),      // 10: kestrel.v1.HostTotal
+	(*Coverage)(nil),       // 11: kestrel.v1.Coverage
+	(*GroupPull)(nil),      // 12: kestrel.v1.GroupPull
+	nil,                    // 13: kestrel.v1.HostReport.AttrsEntry
+	nil,                    // 14: kestrel.v1.HostReport.LabelsEntry
+	nil,                    // 15: kestrel.v1.FoundHost.AttrsEntry
+	nil,                    // 16: kestrel.v1.FoundHost.LabelsEntry
+	nil,                    // 17: kestrel.v1.HostTotal.SumsEntry
 }
 var file_kestrel_v1_search_proto_depIdxs = []int32{
-	11, // 0: kestrel.v1.HostReport.attrs:type_name -> kestrel.v1.HostReport.AttrsEntry
-	12, // 1: kestrel.v1.HostReport.labels:type_name -> kestrel.v1.HostReport.LabelsEntry
+	13, // 0: kestrel.v1.HostReport.attrs:type_name -> kestrel.v1.HostReport.AttrsEntry
+	14, // 1: kestrel.v1.HostReport.labels:type_name -> kestrel.v1.HostReport.LabelsEntry
 	1,  // 2: kestrel.v1.ReportRequest.clock:type_name -> kestrel.v1.NodeClock
 	2,  // 3: kestrel.v1.ReportRequest.hosts:type_name -> kestrel.v1.HostReport
 	1,  // 4: kestrel.v1.ReportResponse.clock:type_name -> kestrel.v1.NodeClock
-	13, // 5: kestrel.v1.FoundHost.attrs:type_name -> kestrel.v1.FoundHost.AttrsEntry
-	14, // 6: kestrel.v1.FoundHost.labels:type_name -> kestrel.v1.FoundHost.LabelsEntry
+	15, // 5: kestrel.v1.FoundHost.attrs:type_name -> kestrel.v1.FoundHost.AttrsEntry
+	16, // 6: kestrel.v1.FoundHost.labels:type_name -> kestrel.v1.FoundHost.LabelsEntry
 	6,  // 7: kestrel.v1.SearchPage.hosts:type_name -> kestrel.v1.FoundHost
 	8,  // 8: kestrel.v1.SearchPage.summary:type_name -> kestrel.v1.SearchSummary
-	9,  // 9: kestrel.v1.SearchSummary.missing:type_name -> kestrel.v1.Coverage
-	10, // 10: kestrel.v1.SearchSummary.pulls:type_name -> kestrel.v1.GroupPull
-	9,  // 11: kestrel.v1.SearchSummary.coverage:type_name -> kestrel.v1.Coverage
-	9,  // 12: kestrel.v1.SearchSummary.absent:type_name -> kestrel.v1.Coverage
-	0,  // 13: kestrel.v1.Coverage.gap:type_name -> kestrel.v1.Coverage.Gap
-	3,  // 14: kestrel.v1.HostSearch.Report:input_type -> kestrel.v1.ReportRequest
-	5,  // 15: kestrel.v1.HostSearch.Search:input_type -> kestrel.v1.SearchRequest
-	4,  // 16: kestrel.v1.HostSearch.Report:output_type -> kestrel.v1.ReportResponse
-	7,  // 17: kestrel.v1.HostSearch.Search:output_type -> kestrel.v1.SearchPage
-	16, // [16:18] is the sub-list for method output_type
-	14, // [14:16] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 9: kestrel.v1.SearchSummary.missing:type_name -> kestrel.v1.Coverage
+	12, // 10: kestrel.v1.SearchSummary.pulls:type_name -> kestrel.v1.GroupPull
+	11, // 11: kestrel.v1.SearchSummary.coverage:type_name -> kestrel.v1.Coverage
+	11, // 12: kestrel.v1.SearchSummary.absent:type_name -> kestrel.v1.Coverage
+	9,  // 13: kestrel.v1.SearchSummary.census:type_name -> kestrel.v1.HostCensus
+	10, // 14: kestrel.v1.SearchSummary.totals:type_name -> kestrel.v1.HostTotal
+	17, // 15: kestrel.v1.HostTotal.sums:type_name -> kestrel.v1.HostTotal.SumsEntry
+	0,  // 16: kestrel.v1.Coverage.gap:type_name -> kestrel.v1.Coverage.Gap
+	3,  // 17: kestrel.v1.HostSearch.Report:input_type -> kestrel.v1.ReportRequest
+	5,  // 18: kestrel.v1.HostSearch.Search:input_type -> kestrel.v1.SearchRequest
+	4,  // 19: kestrel.v1.HostSearch.Report:output_type -> kestrel.v1.ReportResponse
+	7,  // 20: kestrel.v1.HostSearch.Search:output_type -> kestrel.v1.SearchPage
+	19, // [19:21] is the sub-list for method output_type
+	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_search_proto_init() }
@@ -1198,7 +1449,7 @@ func file_kestrel_v1_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_search_proto_rawDesc), len(file_kestrel_v1_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,9 @@ type Search struct {
 	Members int `yaml:"members,omitempty"`
 	// SitesPerShard is the most sites whose hosts one member holds.
 	SitesPerShard int `yaml:"sites_per_shard,omitempty"`
+	// TrustNearClocks spares every query its round trip to the farthest region. It is off because a region that freezes
+	// with its clocks then gives old reports. Turn it on where no such freeze can happen: see journal/search-time.md.
+	TrustNearClocks bool `yaml:"trust_near_clocks,omitempty"`
 }
 
 // SearchAttribute says where an attribute's values may be cut into ranges.

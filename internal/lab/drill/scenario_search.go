@@ -41,6 +41,19 @@ var searchScenarios = []Scenario{
 		d.sleep(shortFault)
 		fault.end()
 	}),
+	searchScenario("search-placement", "Tools spread, choose and add up while hosts flap, die and return, and a timekeeper dies", func(d *Drill) {
+		keeper := d.numbers(slices.Concat(d.searchLayout().Timekeepers, d.searchLayout().Relays)[0])
+		fault := d.begin(check.Fault{Name: "hosts flap, and in r0 they and a timekeeper die and return", Excused: keeper})
+		d.setWeather(d.all(), searchload.Weather{Placing: true, Mood: searchcheck.Flapping})
+		d.sleep(shortFault)
+		d.setWeather(d.region(0), searchload.Weather{Placing: true, Mood: searchcheck.Dying})
+		d.killNodes(keeper)
+		fault.last(longPause)
+		d.startNodes(keeper)
+		d.setWeather(d.all(), searchload.Weather{Placing: true})
+		d.sleep(shortFault)
+		fault.end()
+	}),
 	searchScenario("search-flood", "Ten times the queries: no lease may move", func(d *Drill) {
 		fault := d.begin(check.Fault{Name: "a flood of queries"})
 		d.setWeather(d.all(), searchload.Weather{Flood: floodFactor})

@@ -36,6 +36,9 @@ const (
 	Skipped     Rule = "an unflagged ordered answer passes over a better host"
 	Overreach   Rule = "a group that cannot hold a match was pulled"
 	Miscounted  Rule = "an answer disagrees with its count or limit"
+	Crowded     Rule = "an answer has more hosts with one value than its spread allows"
+	WrongTotal  Rule = "a count or a sum is not that of the reports"
+	WrongCensus Rule = "an answer miscounts the hosts that were expected or silent"
 )
 
 // Options say how to read a history.
@@ -120,10 +123,27 @@ func (c *checker) check(a *Answer) {
 		}
 	}
 	last := c.checkHosts(a, period)
-	if c.query.Count || !a.Incomplete && (limit == 0 || a.Count < limit) {
+	if slices.ContainsFunc(a.Hosts, func(host int32) bool { return host < 0 || int(host) >= c.Hosts }) {
+		return
+	}
+	switch {
+	case c.query.MaxPer > 0:
+		c.checkSpread(a)
+	case c.query.Count || !a.Incomplete && (limit == 0 || a.Count < limit):
 		c.checkCompleteness(a)
-	} else if !a.Incomplete && last != nil && c.query.MaxAge == 0 {
+	case c.query.AmongBest > 0:
+		c.checkAmongBest(a)
+	case !a.Incomplete && last != nil && c.query.MaxAge == 0:
 		c.checkBest(a, c.query.Rank(last))
+	}
+	if c.query.Near {
+		c.checkNear(a)
+	}
+	if c.query.GroupBy != "" {
+		c.checkTotals(a)
+	}
+	if a.Census != nil && (!a.LimitReached || c.query.Rank != nil) {
+		c.checkCensus(a)
 	}
 }
 
@@ -179,7 +199,7 @@ func (c *checker) checkBest(a *Answer, lastRank float64) {
 		for _, host := range c.matches(site, first) {
 			if c.returnedIn[host] != a && !slices.ContainsFunc(c.rounds[site][first:end], func(round Round) bool {
 				report := c.Report(int(host), round)
-				return !c.query.Matches(&report) || c.query.Rank(&report) >= lastRank
+				return !c.Reports(int(host), round) || !c.query.Matches(&report) || c.query.Rank(&report) >= lastRank
 			}) {
 				c.violate(Skipped, a, "%s of %s", HostID(int(host)), c.Sites[site].Name)
 			}
@@ -196,7 +216,7 @@ func (c *checker) madeBy(site int, at history.Time) int {
 func (c *checker) source(host int, fingerprint uint32, at history.Time) (report Report, made history.Time, found bool) {
 	site := host % len(c.Sites)
 	for _, round := range slices.Backward(c.rounds[site][:c.madeBy(site, at.Add(c.ClockError))]) {
-		if report = c.Report(host, round); report.fingerprint(c.Sites[site].Name) == fingerprint {
+		if report = c.Report(host, round); c.Reports(host, round) && report.fingerprint(c.Sites[site].Name) == fingerprint {
 			return report, round.Made, true
 		}
 	}
@@ -210,7 +230,7 @@ func (c *checker) matches(site, place int) []int32 {
 	if c.matching[site][place] == nil {
 		hosts := []int32{}
 		for host := site; host < c.Hosts; host += len(c.Sites) {
-			if report := c.Report(host, c.rounds[site][place]); c.query.Matches(&report) {
+			if report := c.Report(host, c.rounds[site][place]); c.Reports(host, c.rounds[site][place]) && c.query.Matches(&report) {
 				hosts = append(hosts, int32(host))
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"example.com/kestrel/internal/lab/history"
 )
 
-// Round says that every host of a site made a report and sent it, whatever became of it then.
+// Round says that every live host of a site made a report and sent it, whatever became of it then.
 type Round struct {
 	Site   int
 	Number uint32
@@ -32,6 +32,11 @@ type Answer struct {
 	Error                    string
 	Incomplete, LimitReached bool
 	Count                    int
+	// Absent says that the answer had gaps which did not flag it.
+	Absent bool
+	// Census is nil if the answer had none.
+	Census *Census
+	Totals []Total
 	// Pulled names the groups that the answer explained, if it was asked to.
 	Pulled []string
 	// Each returned host has an element in all three.

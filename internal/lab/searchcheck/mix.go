@@ -2,6 +2,7 @@ package searchcheck
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -22,6 +23,9 @@ const (
 	Rare      = "rare"
 	Ordered   = "ordered"
 	FleetWide = "fleet_wide"
+	// Near queries trust near clocks, and Placing ones spread, choose or add up.
+	Near    = "near_clocks"
+	Placing = "placing"
 )
 
 // Query is one of the mix.
@@ -42,10 +46,18 @@ type Query struct {
 	Descending bool
 	// Rank rises along an ordered answer.
 	Rank func(*Report) float64
+
+	// Near is of the site that asks. A query with GroupBy also has Count, and adds up ram_free.
+	NearClocks, Near  bool
+	Per, GroupBy      string
+	MaxPer, AmongBest int
 }
 
-// Mix is the queries of the workload: 70% broad, 18% rare, 6% ordered and 6% fleet-wide.
-var Mix = []Query{
+// Mix is all the queries that a workload may ask.
+var Mix = slices.Concat(usual, placing)
+
+// usual queries are 70% broad, 18% rare, 6% ordered and 6% fleet-wide.
+var usual = []Query{
 	{
 		Class: Broad, Weight: 300, Limit: 100, Where: "cpu < 50% and ram_free > 4GB",
 		Spares:  []string{"cpu >=50%", "cpu 50%-75%", "cpu >=75%"},
@@ -128,6 +140,22 @@ func (q *Query) Places(asker Site) (sites, regions []string) {
 		return nil, []string{asker.Region}
 	}
 	return nil, nil
+}
+
+// NearSite returns the site whose hosts come first, or none.
+func (q *Query) NearSite(asker Site) string {
+	if q.Near {
+		return asker.Name
+	}
+	return ""
+}
+
+// Sum returns the attributes that the query adds up.
+func (q *Query) Sum() []string {
+	if q.GroupBy != "" {
+		return []string{"ram_free"}
+	}
+	return nil
 }
 
 func (q *Query) reaches(asker, site Site) bool {

@@ -37,7 +37,18 @@ const (
 	Flapping
 	// Surging has all the hosts above 90% CPU.
 	Surging
+	// Dying has a quarter of the hosts silent at a time, each for deathRounds.
+	Dying
 )
+
+// deathRounds is long enough for a host to be lost.
+const deathRounds = 20
+
+// Reports is false of a host that is dead in a round of its site.
+func (w *World) Reports(host int, round Round) bool {
+	place := host / len(w.Sites)
+	return round.Mood != Dying || (int(round.Number)+7*place)/deathRounds%4 != 0
+}
 
 // Report is what one host says. A host without GPUs reports neither gpus nor gpu.
 type Report struct {

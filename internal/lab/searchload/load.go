@@ -43,6 +43,8 @@ type Weather struct {
 	Mood searchcheck.Mood `json:"mood"`
 	// Flood multiplies the rate of queries, unless it is zero.
 	Flood float64 `json:"flood"`
+	// Placing has the askers draw the queries of placement tools.
+	Placing bool `json:"placing"`
 }
 
 // Load is the hosts and askers of one process.
@@ -148,7 +150,11 @@ func (l *Load) reports(s *site, round searchcheck.Round, made time.Time) []clien
 	if spare := s.spare.Swap(nil); spare != nil {
 		reports = *spare
 	}
-	for i, host := 0, s.index; host < l.World.Hosts; i, host = i+1, host+len(l.World.Sites) {
+	i := 0
+	for host := s.index; host < l.World.Hosts; host += len(l.World.Sites) {
+		if !l.World.Reports(host, round) {
+			continue
+		}
 		if i == len(reports) {
 			reports = append(reports, client.HostReport{
 				ID: searchcheck.HostID(host), Attrs: map[string]float64{}, Labels: map[string]string{},
@@ -157,8 +163,12 @@ func (l *Load) reports(s *site, round searchcheck.Round, made time.Time) []clien
 		report := l.World.Report(host, round)
 		report.Fill(reports[i].Attrs, reports[i].Labels)
 		reports[i].Measured = made
+		if searchcheck.ParseHostID(reports[i].ID) != host {
+			reports[i].ID = searchcheck.HostID(host)
+		}
+		i++
 	}
-	return reports
+	return reports[:i]
 }
 
 // ask starts queries as a Poisson process.
@@ -169,6 +179,9 @@ func (l *Load) ask(ctx context.Context) {
 	for due := range demand.VaryingArrivals(ctx, flooded, longestCatchUp) {
 		s := l.sites[random.IntN(len(l.sites))]
 		answer := &searchcheck.Answer{Query: searchcheck.Draw(random), Site: s.index, Due: history.At(due)}
+		if l.weather.Load().Placing {
+			answer.Query = searchcheck.DrawPlacing(random)
+		}
 		l.calls.Go(func() {
 			l.search(s, answer)
 			l.log.Answer(answer)
@@ -189,6 +202,8 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	answer, err := s.client.Search(ctx, client.Query{
 		Where: q.Where, Limit: q.Limit, OrderBy: q.OrderBy, Descending: q.Descending,
 		MaxAge: q.MaxAge, Count: q.Count, Sites: sites, Regions: regions, Explain: rand.IntN(explainOneIn) == 0,
+		TrustNearClocks: q.NearClocks, Per: q.Per, MaxPer: q.MaxPer, AmongBest: q.AmongBest,
+		Near: q.NearSite(l.World.Sites[s.index]), GroupBy: q.GroupBy, Sum: q.Sum(),
 	})
 	if logged.Returned = history.Now(); err != nil {
 		logged.Error = err.Error()
@@ -196,6 +211,11 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	}
 	logged.At, logged.Count = history.At(answer.At), answer.Count
 	logged.Incomplete, logged.LimitReached = answer.Incomplete, answer.LimitReached
+	logged.Absent = len(answer.Absent) > 0
+	logged.Census = &searchcheck.Census{Expected: answer.Census.Expected, Silent: answer.Census.Silent, Unreachable: answer.Census.Unreachable}
+	for _, total := range answer.Totals {
+		logged.Totals = append(logged.Totals, searchcheck.Total{Key: total.Key, Hosts: total.Hosts, RAMFree: total.Sums["ram_free"]})
+	}
 	for _, pull := range answer.Pulls {
 		logged.Pulled = append(logged.Pulled, pull.Group)
 	}

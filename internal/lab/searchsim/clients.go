@@ -23,6 +23,9 @@ func (s *Sim) report(site *Site, number uint32) {
 	var builder table.Builder
 	attrs, labels := map[string]float64{}, map[string]string{}
 	for host := site.index; host < s.Hosts; host += len(s.Sites) {
+		if !s.World.Reports(host, round) {
+			continue
+		}
 		report := s.World.Report(host, round)
 		report.Fill(attrs, labels)
 		rows = append(rows, gossip.Report{Row: builder.Row(searchcheck.HostID(host), attrs, labels)})
@@ -58,7 +61,11 @@ func (s *Sim) through(site *Site, arrive func()) {
 func (s *Sim) askNext() {
 	s.after(demand.Gap(s.random, s.Queries), nil, func() {
 		site := s.Sites[s.random.IntN(len(s.Sites))]
-		if index := searchcheck.Draw(s.random); site.client.pausedUntil <= s.now {
+		draw := searchcheck.Draw
+		if s.Placing {
+			draw = searchcheck.DrawPlacing
+		}
+		if index := draw(s.random); site.client.pausedUntil <= s.now {
 			s.askMix(site, index)
 		}
 		s.askNext()
@@ -69,13 +76,23 @@ func (s *Sim) askMix(site *Site, index int) {
 	q := &searchcheck.Mix[index]
 	request := &kestrelv1.SearchRequest{
 		Query: q.Where, Limit: uint32(q.Limit), OrderBy: q.OrderBy, Descending: q.Descending,
-		MaxAgeMs: uint32(q.MaxAge.Milliseconds()), Count: q.Count,
+		MaxAgeMs: uint32(q.MaxAge.Milliseconds()), Count: q.Count, TrustNearClocks: q.NearClocks,
+		Per: q.Per, MaxPer: uint32(q.MaxPer), AmongBest: uint32(q.AmongBest), Near: q.NearSite(site.Site), GroupBy: q.GroupBy, Sum: q.Sum(),
 	}
 	request.Sites, request.Regions = q.Places(site.Site)
 	logged := &searchcheck.Answer{Query: index, Site: site.index, Due: s.Now()}
 	s.Ask(site, request, func(answer Answer) {
 		logged.At, logged.Returned, logged.Count = s.Now(), s.Now(), answer.Count
 		logged.Incomplete, logged.LimitReached = len(answer.Missing) > 0, answer.LimitReached
+		logged.Absent = len(answer.Absent) > 0
+		// The other designs take no census.
+		if _, counts := site.Node.(*KestrelNode); counts {
+			c := answer.Census
+			logged.Census = &searchcheck.Census{Expected: int(c.Expected), Silent: int(c.Silent), Unreachable: int(c.Unreachable)}
+		}
+		for _, total := range answer.Totals {
+			logged.Totals = append(logged.Totals, searchcheck.Total{Key: total.Key, Hosts: total.Hosts, RAMFree: total.Sums[0]})
+		}
 		for i := range answer.Rows {
 			if row := &answer.Rows[i]; !q.Count {
 				logged.Add(row.ID, row.Site, answer.Ages[i], values(row))

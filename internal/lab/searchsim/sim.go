@@ -51,6 +51,8 @@ type Config struct {
 	Hosts   int
 	Queries float64
 	Memory  Memory
+	// Placing has the askers draw the queries of placement tools.
+	Placing bool
 	// Start makes a node. It is [Kestrel] unless set.
 	Start func(Boot) Node
 	// SkipLastCut plants a bug: askers trust the ages and flags as of when the node answered.

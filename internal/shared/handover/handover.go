@@ -41,9 +41,6 @@ type Cover struct {
 	Silent Silent
 }
 
-// AlwaysFlags reports whether the cover makes even an answer incomplete for which any hosts will do, and that has enough.
-func (c Cover) AlwaysFlags() bool { return (&Cut{limit: 1, kept: 1}).flags(c.Gap) }
-
 // Silent counts the hosts of a site that have stopped reporting without a word, and names one.
 type Silent struct {
 	Host  string
@@ -81,19 +78,29 @@ type Cut struct {
 	kept    int
 	// tooOld has the sites of rows that only the request's own maximum age excluded.
 	tooOld map[string]bool
+	// expired says that a row has grown too old.
+	expired bool
+	request *kestrelv1.SearchRequest
+	// totals is nil unless the rows are totals.
+	totals Totals
 }
 
 // NewCut starts the cut of an answer to a request.
 func NewCut(request *kestrelv1.SearchRequest) *Cut {
-	return &Cut{limit: int(request.Limit), maxAge: min(MaxAge(request), Oldest), ordered: request.OrderBy != ""}
+	c := &Cut{limit: int(request.Limit), maxAge: min(MaxAge(request), Oldest), ordered: request.OrderBy != "", request: request}
+	if WantsTotals(request) {
+		c.totals = Totals{}
+	}
+	return c
 }
 
 func (c *Cut) full() bool { return c.limit > 0 && c.kept == c.limit }
 
-// Keep reports whether a row may be handed over now, and bounds its age.
+// Keep reports whether a row may be handed over now, and bounds its age. A total goes to the verdict instead.
 func (c *Cut) Keep(row *table.Row, now clock.Time) (age time.Duration, keep bool) {
 	age = now.TrueAge(row.Born)
 	if c.full() || age > Oldest {
+		c.expired = c.expired || !c.full()
 		return age, false
 	}
 	if age > c.maxAge {
@@ -101,6 +108,12 @@ func (c *Cut) Keep(row *table.Row, now clock.Time) (age time.Duration, keep bool
 			c.tooOld = map[string]bool{}
 		}
 		c.tooOld[row.Site] = true
+		return age, false
+	}
+	if c.totals != nil {
+		total := readTotal(row, len(c.request.Sum))
+		c.totals.Add(total)
+		c.kept += total.Hosts
 		return age, false
 	}
 	c.kept++
@@ -113,20 +126,24 @@ type Verdict struct {
 	LimitReached bool
 	// Missing is empty if the answer is complete.
 	Missing []Cover
-	// Absent has the places that are covered but for lost hosts, which were not needed.
+	// Absent has the gaps that took nothing from the answer.
 	Absent []Cover
+	Totals []*Total
 }
 
 // Judge ends the cut. truncated says that the search stopped before it had seen every match.
 func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 	verdict := Verdict{Count: c.kept, LimitReached: c.full()}
+	if c.totals != nil {
+		verdict.Totals = c.totals.Sorted()
+	}
 	for _, cover := range covers {
 		if cover.Gap == kestrelv1.Coverage_NONE && now.Sub(cover.Cut) > Covered {
 			cover.Gap = kestrelv1.Coverage_SILENT
 		}
 		if c.flags(cover.Gap) {
 			verdict.Missing = append(verdict.Missing, cover)
-		} else if cover.Silent.Hosts > 0 {
+		} else if cover.Gap != kestrelv1.Coverage_NONE && cover.Gap != kestrelv1.Coverage_TOO_OLD {
 			verdict.Absent = append(verdict.Absent, cover)
 		}
 	}
@@ -135,7 +152,8 @@ func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 			verdict.Missing = append(verdict.Missing, Cover{Site: site, Gap: kestrelv1.Coverage_TOO_OLD})
 		}
 	}
-	if truncated && !c.full() {
+	displaced := c.expired && StandsForOthers(c.request) && c.flags(kestrelv1.Coverage_CUT_SHORT)
+	if displaced || truncated && !c.full() {
 		verdict.Missing = append(verdict.Missing, Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
 	}
 	verdict.Missing, verdict.Absent = distinct(verdict.Missing), distinct(verdict.Absent)
@@ -144,15 +162,11 @@ func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 
 // flags reports whether a gap makes the answer incomplete.
 func (c *Cut) flags(gap kestrelv1.Coverage_Gap) bool {
-	switch gap {
-	case kestrelv1.Coverage_NONE:
-		return false
-	case kestrelv1.Coverage_TOO_OLD, kestrelv1.Coverage_LOST_HOSTS:
-		// A large fleet always has a dead or late machine. It takes nothing from an answer for which any hosts will do.
-		return !c.full() || c.ordered
-	default:
+	if gap == kestrelv1.Coverage_NO_WITNESS {
 		return true
 	}
+	// A large fleet always has a dead or late machine. It takes nothing from an answer for which any hosts will do, and that has enough.
+	return gap != kestrelv1.Coverage_NONE && (!c.full() || c.ordered)
 }
 
 // distinct sorts covers, and keeps one of those that several groups gave.

@@ -36,6 +36,10 @@ type call struct {
 	job     *job
 	group   *groups.Group
 	regions []string
+	// whole asks a member of the group for the totals of its whole region.
+	whole bool
+	// hopeless says that the call ends at hedgeAt.
+	hopeless bool
 
 	tried   []string
 	refused int
@@ -44,6 +48,7 @@ type call struct {
 
 	// covers are the best that any answer has given. They hold for the rows of all answers together.
 	covers   []handover.Cover
+	census   Census
 	answered bool
 }
 
@@ -84,17 +89,20 @@ func (n *Node) attempt(c *call) bool {
 	if to == "" || len(c.tried) > 0 && !n.mayRetry() {
 		return false
 	}
-	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request, Bulk: c.job.bulk}
-	if c.group != nil {
+	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request, Bulk: c.job.bulk, Salt: c.job.query.Salt, WholeRegion: c.whole}
+	if c.group != nil && !c.whole {
 		request.Group, request.Width = groupName(c.group), uint32(n.width(c.group))
 	} else {
 		request.Regions = c.regions
-		request.BudgetMs = uint32(max(c.job.deadline.Sub(n.now)-hopMargin, minBudget).Milliseconds())
+		request.BudgetMs = uint32(max(c.job.deadline.Sub(n.now)-hopMargin-n.layout.RoundTrip(to), minBudget).Milliseconds())
 	}
 	if c.tried = append(c.tried, to); len(c.tried) > 1 {
 		n.Counters.Hedges++
 	}
 	c.hedgeAt = n.ask(to, &searchwire.Message{Request: request})
+	if c.hopeless = n.hopeless(c, to); c.hopeless {
+		c.hedgeAt = n.now.Add(n.farthestLive() + lastChance)
+	}
 	return true
 }
 
@@ -115,7 +123,12 @@ func (n *Node) next(c *call) string {
 	if len(c.tried) == callAttempts {
 		return ""
 	}
-	to := n.favourite(n.leastDoubted(n.team(candidates, width, c.tried)))
+	team := n.leastDoubted(n.team(candidates, width, c.tried))
+	// A pull of another machine brings a second clock to the answer.
+	if c.job.nearClocks && !c.job.askedTime && c.group != nil && len(team) > 1 {
+		team = slices.DeleteFunc(team, func(name string) bool { return name == n.layout.Self })
+	}
+	to := n.favourite(team)
 	switch {
 	case to != "" || c.answered:
 		return to
@@ -134,7 +147,7 @@ func (n *Node) next(c *call) string {
 // hedge tries another node. A far group has time for few rounds, so two of its members are tried.
 func (n *Node) hedge(c *call) {
 	c.hedgeAt = clock.Forever
-	if !n.attempt(c) && c.answered {
+	if c.hopeless || !n.attempt(c) && c.answered {
 		c.end()
 	} else if c.group != nil && c.group.Shard.Region != n.layout.Region {
 		n.attempt(c)
@@ -153,6 +166,7 @@ func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
 	j := c.job
 	if answer.Status == searchwire.Answer_DONE && at.from != n.layout.Self {
 		j.compared, j.disputed = true, j.disputed || !at.agrees
+		j.secondClock = true
 	}
 	if answer.Isolated || c.group == nil && reachedNone(answer.Coverage) {
 		n.peer(at.from).doubtedUntil = n.now.Add(doubtMemory)
@@ -184,14 +198,14 @@ func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
 func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool {
 	j := c.job
 	if !n.charge(j, tableBytes(answer.Rows)) {
-		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
+		j.cutShort()
 		answer.Rows = nil
 	}
 	rows, err := table.Decode(answer.Rows, base)
 	if err != nil {
 		return false
 	}
-	if answer.Truncated && j.query.Order() != "" {
+	if answer.Truncated && j.query.Ranked() {
 		last := math.Inf(-1)
 		if len(rows) > 0 {
 			last = j.query.Rank(&rows[len(rows)-1])
@@ -204,8 +218,9 @@ func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool 
 	j.Pulls = append(j.Pulls, answer.Pulls...)
 	if covers := handover.DecodeCovers(answer.Coverage, base); !c.answered || gaps(covers) <= gaps(c.covers) {
 		c.covers, c.answered = covers, true
+		c.census = decodeCensus(answer.Census)
 	}
-	if c.group == nil {
+	if c.group == nil || c.whole {
 		return true
 	}
 	heard := n.asker.advice[c.group]

@@ -24,6 +24,8 @@ type peer struct {
 	changedRun clock.Time
 	// doubtedUntil is set by an answer which shows that the peer itself reaches little.
 	doubtedUntil clock.Time
+	// keptNoTime says that the peer has sent nothing since it failed to answer as a timekeeper.
+	keptNoTime bool
 }
 
 func (n *Node) peer(name string) *peer {
@@ -44,6 +46,9 @@ func (n *Node) ask(to string, message *searchwire.Message) clock.Time {
 	}
 	deadline := max(n.now, p.dialled.Add(n.dialTime)).Add(patience + n.layout.RoundTrip(to))
 	p.overdue = min(p.overdue, deadline)
+	if to != n.layout.Self {
+		n.reach.unanswered = min(n.reach.unanswered, n.time.local)
+	}
 	n.send(to, message)
 	return deadline
 }
@@ -54,6 +59,7 @@ func (n *Node) hear(name string, isReply bool) *peer {
 	if p.dialled != clock.Never && n.layout.RoundTrip(name) == 0 {
 		n.dialTime = min(2*n.now.Sub(p.dialled), longestDial)
 	}
+	p.keptNoTime = false
 	if p.heard, p.dialled = n.now, clock.Never; isReply {
 		p.overdue = clock.Forever
 	}
@@ -83,11 +89,15 @@ func (n *Node) responsive(name string) bool {
 		p.overdue = clock.Forever
 		return true
 	}
+	n.probe(name, p)
+	return false
+}
+
+func (n *Node) probe(name string, p *peer) {
 	if n.now >= p.nextProbe {
 		p.nextProbe = n.now.Add(probeInterval)
 		n.send(name, &searchwire.Message{})
 	}
-	return false
 }
 
 // team returns those of the first width candidates that are responsive and untried. Only if all

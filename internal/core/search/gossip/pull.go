@@ -51,9 +51,9 @@ func (n *Node) onRequest(from string, request *searchwire.Request, inRegion bool
 	case err != nil || request.Search == nil:
 		n.refuse(from, request.Id)
 	case request.Group != nil:
-		n.servePull(from, request, q)
-	case inRegion:
-		n.serveRegions(from, request, q)
+		n.servePull(from, request, q.In(n.layout.Fleet, request.Salt))
+	case inRegion || request.WholeRegion:
+		n.serveRegions(from, request, q.In(n.layout.Fleet, request.Salt))
 	default:
 		n.refuse(from, request.Id)
 	}
@@ -89,7 +89,7 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	// Askers ration by what members tell them, and a member has too few timers of its own to tell by.
 	n.watch()
 	m := n.join(group, true)
-	found, covers := n.scan(m, q), n.covers(m, q)
+	found, covers := n.scan(m, q, clock.Never), n.covers(m, q)
 	answer.Truncated, answer.Known, answer.Hosts = found.truncated, uint64(n.known(m, q)), uint32(m.hosts)
 	if slices.ContainsFunc(covers, func(c handover.Cover) bool { return c.Site != "" }) {
 		answer.Isolated = m.isolated(n.now)
@@ -106,7 +106,11 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	if found.tooOld {
 		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_TOO_OLD})
 	}
-	answer.Coverage = handover.EncodeCovers(covers, n.now)
+	if found.displaced {
+		covers = append(covers, handover.Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
+	}
+	census := n.census(m, q)
+	answer.Coverage, answer.Census = handover.EncodeCovers(covers, n.now), census.Encode()
 	if position, ok := group.Shard.Position(from); ok && m.batches[position] != nil {
 		answer.YourTag = new(uint32(m.batches[position].tag))
 	}
@@ -123,7 +127,7 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	if n.excess() > 0 {
 		answer.Width = min(answer.Width, request.Width)
 	}
-	if q.Request.Count {
+	if q.Request.Count && !handover.StandsForOthers(q.Request) {
 		for i := range found.rows {
 			found.rows[i] = found.rows[i].Bare()
 		}

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"example.com/kestrel/internal/core/search/query"
@@ -15,6 +16,10 @@ type matches struct {
 	rows              []table.Row
 	scanned           int
 	truncated, tooOld bool
+	// tooEarly says that a match was from before the time asked for.
+	tooEarly bool
+	// displaced says that a row was dropped after it may have kept others out of a spread.
+	displaced bool
 }
 
 // keptRows bounds the array that a node reuses for its matches.
@@ -29,73 +34,114 @@ func (n *Node) recycle(rows []table.Row) {
 	}
 }
 
-// scan filters a group on exact values. It takes the sites in a random order and each from a random
-// row, so that an answer that stops at its limit is a different sample every time. The rows must be
-// recycled before the next scan.
-func (n *Node) scan(m *member, q *query.Query) matches {
-	s := scanner{query: q, now: n.now, region: n.layout.Region, wanted: q.Wanted(), best: shortlist{query: q}}
+// scan filters a group on exact values, and leaves out reports from before a time. It takes the sites in a random order
+// and each from a random row. If any matches will do it takes one of each site in turn, so that the answer is spread,
+// and a different sample every time. The rows must be recycled before the next scan.
+func (n *Node) scan(m *member, q *query.Query, since clock.Time) matches {
+	s := scanner{query: q, now: n.now, since: since, region: n.layout.Region, wanted: q.Wanted(), best: shortlist{query: q}, quota: q.Quota()}
 	s.rows = n.spareRows
 	everySite := !q.NamesSites()
-	for i := range m.order {
+	open := n.spareCursors
+	for i := 0; i < len(m.order) && !s.truncated; i++ {
 		drawn := i + n.random.IntN(len(m.order)-i)
 		m.order[i], m.order[drawn] = m.order[drawn], m.order[i]
 		b := m.batches[m.order[i]]
-		if b != nil && len(b.blocks) > 0 && (everySite || q.MayMatchSite(b.site, s.region)) && !s.scanBatch(b, n.random.Int()) {
-			break
+		if b == nil || len(b.blocks) == 0 || !everySite && !q.MayMatchSite(b.site, s.region) {
+			continue
+		}
+		if c := (cursor{site: m.order[i], draw: n.random.Int()}); s.turn(b, &c) {
+			open = append(open, c)
 		}
 	}
-	if q.Order() != "" {
-		s.rows, s.truncated = s.best.appendRows(s.rows), s.best.truncated
+	for len(open) > 0 && !s.truncated {
+		left := open[:0]
+		for _, c := range open {
+			if !s.truncated && s.turn(m.batches[c.site], &c) {
+				left = append(left, c)
+			}
+		}
+		open = left
+	}
+	n.spareCursors = open[:0]
+	if q.Ranked() {
+		s.rows = s.best.appendRows(s.rows)
+		s.truncated, s.displaced = s.best.truncated, s.best.displaced
 	}
 	return s.matches
 }
 
 type scanner struct {
 	matches
-	query  *query.Query
-	now    clock.Time
-	region string
-	wanted int
-	best   shortlist
+	query      *query.Query
+	now, since clock.Time
+	region     string
+	wanted     int
+	best       shortlist
+	quota      query.Quota
 }
 
-// scanBatch goes round a batch's rows, and reports whether more are wanted.
-func (s *scanner) scanBatch(b *batch, draw int) bool {
-	first := draw % len(b.blocks)
-	for turn := range b.blocks {
-		block := &b.blocks[(first+turn)%len(b.blocks)]
+// cursor is how far a scan has gone round the batch at a place of the shard.
+type cursor struct {
+	site, draw int
+	// filtered counts the blocks so far, and rows has the matches that are left of the last.
+	filtered int
+	block    int
+	rows     table.Set
+	// skipped are the block's rows that come last.
+	skipped table.Set
+}
+
+// turn takes a site's matches, or only the next if the answer may stop at its limit. It reports whether any may be left.
+func (s *scanner) turn(b *batch, c *cursor) bool {
+	oneOnly := s.query.Request.Limit > 0 && !s.query.Ranked()
+	for c.rows != 0 || s.filter(b, c) {
+		place := bits.TrailingZeros64(uint64(cmp.Or(c.rows&^c.skipped, c.rows)))
+		c.rows &^= 1 << place
+		if s.take(&b.blocks[c.block], place) && (oneOnly || s.truncated) {
+			return true
+		}
+	}
+	return false
+}
+
+// filter moves a cursor to the next block that has matches, if there is one.
+func (s *scanner) filter(b *batch, c *cursor) bool {
+	for ; c.rows == 0 && c.filtered < len(b.blocks); c.filtered++ {
+		c.block = (c.draw%len(b.blocks) + c.filtered) % len(b.blocks)
+		block := &b.blocks[c.block]
 		rows := block.All
 		s.scanned += rows.Len()
 		if s.best.truncated {
 			rows = s.query.RankedUpTo(block, rows, s.best.entries[s.wanted-1].rank)
 		}
-		if rows = s.query.Filter(block, rows, s.region); rows == 0 {
-			continue
-		}
-		skipped := table.Set(1)<<(draw/len(b.blocks)%block.All.Len()) - 1
-		if !s.take(block, rows&^skipped) || !s.take(block, rows&skipped) {
-			return false
-		}
+		c.rows = s.query.Filter(block, rows, s.region)
+		c.skipped = table.Set(1)<<(c.draw/len(b.blocks)%block.All.Len()) - 1
 	}
-	return true
+	return c.rows != 0
 }
 
-// take reports whether more rows are wanted after some matches.
-func (s *scanner) take(block *table.Block, rows table.Set) bool {
-	ordered := s.query.Order() != ""
-	for place := range rows.Places {
-		switch age := s.now.TrueAge(block.Born(place)); {
-		case age > handover.Oldest:
-		case age > s.query.MaxAge:
-			s.tooOld = true
-		case ordered:
-			s.best.add(block.Row(place), s.query.RankIn(block, place))
-		case len(s.rows) == s.wanted:
-			s.truncated = true
-			return false
-		default:
-			s.rows = append(s.rows, block.Row(place))
-		}
+// take reports whether a match is of use.
+func (s *scanner) take(block *table.Block, place int) bool {
+	born := block.Born(place)
+	switch age := s.now.TrueAge(born); {
+	case age > handover.Oldest:
+		return false
+	case age > s.query.MaxAge:
+		s.tooOld = true
+		return false
+	case born < s.since:
+		s.tooEarly = true
+		return false
+	}
+	switch row := block.Row(place); {
+	case s.query.Ranked():
+		s.best.add(row, s.query.RankIn(block, place))
+	case !s.quota.Take(&row):
+		return false
+	case len(s.rows) == s.wanted:
+		s.truncated = true
+	default:
+		s.rows = append(s.rows, row)
 	}
 	return true
 }
@@ -105,6 +151,8 @@ type shortlist struct {
 	query     *query.Query
 	entries   []ranked
 	truncated bool
+	// thinned says that the spread has kept a row out.
+	thinned, displaced bool
 }
 
 type ranked struct {
@@ -126,8 +174,15 @@ func (s *shortlist) trim() {
 	slices.SortFunc(s.entries, func(a, b ranked) int {
 		return cmp.Or(cmp.Compare(a.row.ID, b.row.ID), cmp.Compare(b.row.Born, a.row.Born))
 	})
+	gathered := len(s.entries)
 	s.entries = slices.CompactFunc(s.entries, func(a, b ranked) bool { return a.row.ID == b.row.ID })
+	s.displaced = s.displaced || s.thinned && len(s.entries) < gathered
 	slices.SortFunc(s.entries, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	if s.query.Request.MaxPer > 0 {
+		quota, distinct := s.query.Quota(), len(s.entries)
+		s.entries = slices.DeleteFunc(s.entries, func(entry ranked) bool { return !quota.Take(&entry.row) })
+		s.thinned = s.thinned || len(s.entries) < distinct
+	}
 	if wanted := s.query.Wanted(); len(s.entries) > wanted {
 		s.entries, s.truncated = s.entries[:wanted], true
 	}

@@ -25,6 +25,8 @@ type Layout struct {
 	Own *Shard
 	// Relays are the region's nodes that carry queries to other regions, this node's favourite first.
 	Relays []string
+	// Timekeepers are the relays that ask other regions for the time, in the same order at every node. A fleet of one region has none.
+	Timekeepers []string
 	// Watched are the members of the next region that this node sends heartbeats.
 	Watched []string
 	// Roster tells the fleet's regions and sites from any others.
@@ -38,7 +40,11 @@ func NewLayout(fleet *topology.Topology, self string) *Layout {
 	l := &Layout{
 		Fleet: fleet, Self: self, Region: fleet.RegionOf(self), Attributes: attributesOf(fleet), shards: map[string][]*Shard{},
 	}
-	l.Own, l.Relays = l.ShardOf(self), rendezvous.Ranked(self, chooseRelays(l.Shards(l.Region)))
+	relays := chooseRelays(l.Shards(l.Region))
+	l.Own, l.Relays = l.ShardOf(self), rendezvous.Ranked(self, relays)
+	if slices.ContainsFunc(fleet.Regions, func(r topology.Region) bool { return r.Name != l.Region && len(r.Sites) > 0 }) {
+		l.Timekeepers = relays[:min(len(relays), minRelays)]
+	}
 	l.Watched = l.watched()
 	for site := range fleet.Sites() {
 		l.Roster += xxhash.Sum64String(site.Region + " " + site.Name)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"example.com/kestrel/internal/core/rendezvous"
+	"example.com/kestrel/internal/core/search/query"
 )
 
 // neighbourPanels is how many neighbours a node asks for the time in a fleet of one region.
@@ -39,4 +40,9 @@ func (l *Layout) Panels() (panels []Panel, quorum int) {
 		panel.Candidates = append(panel.Candidates, name)
 	}
 	return panels, min(len(panels), 1)
+}
+
+// TrustsNearClocks reports whether a query does without the panels, by its own choice or the topology's.
+func (l *Layout) TrustsNearClocks(q *query.Query) bool {
+	return q.Request.TrustNearClocks || l.Fleet.Search.TrustNearClocks
 }

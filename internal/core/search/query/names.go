@@ -20,6 +20,9 @@ type Schema interface {
 
 // Check refuses sites and regions that do not exist, and values that do not fit their attribute.
 func (q *Query) Check(schema Schema) error {
+	if near := q.Request.GetNear(); near != "" && !schema.HasSite(near) {
+		return fmt.Errorf("there is no site %.140q", near)
+	}
 	for _, term := range q.terms {
 		unit, grouped := schema.Unit(term.name)
 		for _, v := range term.values {

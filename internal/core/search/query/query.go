@@ -29,12 +29,15 @@ const (
 // Query is a compiled request. It is immutable.
 type Query struct {
 	Request *kestrelv1.SearchRequest
-	// Limit is MaxLimit if the request has none.
+	// Limit is how many hosts the answer is drawn from: MaxLimit if the request has no limit.
 	Limit  int
 	MaxAge time.Duration
+	// Salt and places are set by [Query.In].
+	Salt   uint64
+	places Places
 
 	root *condition
-	// terms has the terms of the text, then the order, then the scope.
+	// terms has the terms of the text, then the order, then the names to spread over and add up, then the scope.
 	terms []*condition
 	order *condition
 }
@@ -73,6 +76,9 @@ func compileWith(request *kestrelv1.SearchRequest, parse func(string) (*conditio
 			q.order = term
 		}
 	}
+	if err := q.compilePlacement(); err != nil {
+		return nil, err
+	}
 	q.restrict("site", request.GetSites())
 	q.restrict("region", request.GetRegions())
 	return q, nil
@@ -104,15 +110,30 @@ func (q *Query) Order() string {
 }
 
 // Rank is a row's place in an ordered answer: the lowest comes first.
-func (q *Query) Rank(row *table.Row) float64 { return q.rank(row.Number(q.order.attribute)) }
+func (q *Query) Rank(row *table.Row) float64 {
+	if q.order == nil {
+		return q.nearness(row)
+	}
+	return q.rank(row.Number(q.order.attribute))
+}
 
 // RankIn is [Query.Rank] for the row at a place of a block.
 func (q *Query) RankIn(block *table.Block, place int) float64 {
+	if q.order == nil {
+		row := block.Row(place)
+		return q.nearness(&row)
+	}
 	return q.rank(block.Attribute(q.order.attribute).Number(place))
 }
 
-// RankedUpTo returns those of some rows of a block whose rank is finite and at most some rank.
+// RankedUpTo returns those of some rows of one site's block whose rank may be finite and at most some rank.
 func (q *Query) RankedUpTo(block *table.Block, rows table.Set, rank float64) table.Set {
+	if q.order == nil {
+		if q.Distance(block.Row(0).Site) > rank {
+			return 0
+		}
+		return rows
+	}
 	if q.Request.Descending {
 		return block.Attribute(q.order.attribute).Between(rows, -rank, math.Inf(1))
 	}
