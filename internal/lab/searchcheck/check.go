@@ -174,7 +174,7 @@ func (c *checker) checkHosts(a *Answer, period *Period) (last *Report) {
 			c.violate(Mismatch, a, "%s reported %+v", HostID(int(host)), report)
 		}
 		if c.query.Rank != nil {
-			if last != nil && c.query.Rank(&report) < c.query.Rank(last) {
+			if last != nil && c.query.AmongBest == 0 && c.query.Rank(&report) < c.query.Rank(last) {
 				sorted = false
 				c.violate(Misordered, a, "%+v follows %+v", report, *last)
 			}

@@ -78,8 +78,11 @@ func (n *Node) ownMatches(j *job, since clock.Time) matches {
 
 // needsOwnHosts reports whether the node should make up for members that have not given a job its own batch.
 func (n *Node) needsOwnHosts(j *job) bool {
+	if j.done == nil && (!j.whole || j.parent != n.layout.Self) {
+		return false
+	}
 	// Totals that members gave may have some of the site's hosts already.
-	if j.query.Totals() && len(j.Rows) > 0 {
+	if j.delegates() && len(j.Rows) > 0 {
 		return false
 	}
 	// A fleet that is only slow would have the job wait for witnesses, and then fetch it again.
