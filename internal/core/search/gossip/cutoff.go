@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -142,7 +143,7 @@ func (n *Node) tickCutOff() {
 			n.recycle(found.rows)
 			continue
 		}
-		j.Rows, j.positions = nil, nil
+		j.Rows, j.positions, j.horizon = nil, nil, math.Inf(1)
 		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_NO_WITNESS})
 		n.addOwn(j, found)
 		n.conclude(j)
