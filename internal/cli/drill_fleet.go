@@ -31,6 +31,8 @@ through the drill and prints the result. All exit 0 only if it passed. Use a pri
 	flags.StringVar(&fleet.Dir, "dir", "", "a new `directory` for this machine's data, logs and histories; all but the data is kept")
 	flags.StringVar(&fleet.Host, "machine", "", "this machine's `host` (default: the one that has its address)")
 	flags.StringVar((*string)(&fleet.Fault), "fault", string(fleet.Fault), "what befalls the first region: dark, cut (off alive) or frozen (which needs no root)")
+	flags.IntVar(&fleet.PausedOwners, "pause-owners", 0, "after the recovery, freeze the controllers of so many `machines` for 10 s")
+	flags.BoolVar(&fleet.ClocksApart, "clocks-apart", false, "give every node and load a monotonic clock of its own, seconds from the next")
 	shapeFlags(flags, &fleet.Shape)
 	workloadFlags(flags, &fleet.Plan.Workload)
 	flags.DurationVar(&fleet.Warmup, "warmup", fleet.Warmup, "how long traffic runs before it is measured")

@@ -36,6 +36,10 @@ type FleetPlan struct {
 	Fault FleetFault
 	// Traffic runs for Warmup, Calm, FaultFor and Recovery in turn.
 	Warmup, Calm, FaultFor, Recovery time.Duration
+	// PausedOwners is on how many machines of the other regions the controllers then freeze for 10 s, while their nodes run.
+	PausedOwners int
+	// ClocksApart gives every node and load a monotonic clock of its own. Wall clocks stay as the operator has set them.
+	ClocksApart bool
 	// ClockError allows for routes that are slower one way, which no measurement can see.
 	ClockError time.Duration
 	// JoinLimit is how long machines wait for each other, and StepLimit how long any later step may take.
@@ -61,8 +65,24 @@ func (p FleetPlan) Validate() error {
 		return fmt.Errorf("the fault is %s, %s or %s, not %q", Dark, CutOff, Frozen, p.Fault)
 	case min(p.Warmup, p.Recovery, p.ClockError) < 0 || min(p.Calm, p.FaultFor, p.JoinLimit, p.StepLimit) <= 0:
 		return errors.New("no time may be negative, and the calm, the fault and the limits must last")
+	case p.PausedOwners < 0 || p.PausedOwners > len(p.survivors())/2:
+		return fmt.Errorf("owners can be paused on 0 to %d machines: half of those outside the first region", len(p.survivors())/2)
 	}
 	return p.Plan.validate(p.Shape)
+}
+
+// survivors lists the machines outside the first region.
+func (p FleetPlan) survivors() []string {
+	return slices.Concat(p.Plan.Machines[min(1, len(p.Plan.Machines)):]...)
+}
+
+// paused picks the machines whose owners freeze, evenly over the regions.
+func (p FleetPlan) paused() (hosts []string) {
+	survivors := p.survivors()
+	for i := range p.PausedOwners {
+		hosts = append(hosts, survivors[i*len(survivors)/p.PausedOwners])
+	}
+	return hosts
 }
 
 // digest tells machines that were started with other options apart.
@@ -97,6 +117,11 @@ func (f Fleet) Run(ctx context.Context) (*Result, error) {
 	}
 	if f.Host, err = f.findSelf(addrs); err != nil {
 		return nil, err
+	}
+	if f.ClocksApart {
+		if err := tryClocks(); err != nil {
+			return nil, err
+		}
 	}
 	if entries, _ := os.ReadDir(f.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: each run needs a new directory", f.Dir)

@@ -15,6 +15,7 @@ import (
 
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -178,30 +179,46 @@ func (c *conductor) note(format string, args ...any) {
 	c.problems = append(c.problems, fmt.Sprintf(format, args...))
 }
 
-// play runs the traffic. The fault counts from the moment when the first machine began it.
+// play runs the traffic and the faults.
 func (c *conductor) play(ctx context.Context) map[string]played {
 	var p programme
 	p.Start = history.Now().Add(startNotice)
 	p.Calm = p.Start.Add(c.Warmup)
 	p.Fault = p.Calm.Add(c.Calm)
 	p.Heal = p.Fault.Add(c.FaultFor)
-	p.Stop = p.Heal.Add(c.Recovery)
+	p.Pause = p.Heal.Add(c.Recovery)
+	p.Stop = p.Pause
+	if c.PausedOwners > 0 {
+		p.Stop = p.Pause.Add(longPause + shortFault)
+	}
 	c.Progress("the fault is due at %v", p.Fault)
-	reports := everywhere(ctx, c, playStep, p.Stop.Sub(history.Now())+2*c.StepLimit, same(p))
+	reports := everywhere(ctx, c, playStep, p.Stop.Sub(history.Now())+3*c.StepLimit, same(p))
 
+	fault, took := asPlayed(check.Fault{Name: "region r0 is " + string(c.Fault), At: p.Fault, Healed: p.Heal}, c.plan, c.plan.Machines[0], reports)
+	c.run = check.Run{Start: p.Calm, Stop: p.Stop, Faults: []check.Fault{fault}}
+	c.figures.FaultTook = millis(took)
+	if c.PausedOwners > 0 {
+		pause, _ := asPlayed(check.Fault{Name: "owners are paused", At: p.Pause, Healed: p.Pause.Add(longPause)}, c.plan, c.paused(), reports)
+		c.run.Faults = append(c.run.Faults, pause)
+		c.figures.PausedSites = len(pause.Silenced)
+	}
+	return reports
+}
+
+// asPlayed completes a planned fault of some machines. It lasted from when the first began it until the last undid it.
+func asPlayed(fault check.Fault, plan *Plan, hosts []string, reports map[string]played) (_ check.Fault, took time.Duration) {
 	var began, struck, healed []history.Time
-	for _, report := range reports {
-		if report.Began != 0 {
+	for _, host := range hosts {
+		if report := reports[host]; report.Began != 0 {
 			began, struck, healed = append(began, report.Began), append(struck, report.Struck), append(healed, report.Healed)
 		}
 	}
+	fault.Silenced = plan.where(func(site load.Site) bool { return slices.Contains(hosts, hostOf(site.Addr)) })
 	if len(began) == 0 {
-		began, struck, healed = []history.Time{p.Fault}, []history.Time{p.Fault}, []history.Time{p.Heal}
+		return fault, 0
 	}
-	fault := check.Fault{Name: "region r0 is " + string(c.Fault), At: slices.Min(began), Healed: slices.Max(healed), Silenced: c.plan.region(0)}
-	c.run = check.Run{Start: p.Calm, Stop: p.Stop, Faults: []check.Fault{fault}}
-	c.figures.FaultTook = millis(slices.Max(struck).Sub(fault.At))
-	return reports
+	fault.At, fault.Healed = slices.Min(began), slices.Max(healed)
+	return fault, slices.Max(struck).Sub(fault.At)
 }
 
 // judge has the histories checked. It tries once more without checkers that failed.

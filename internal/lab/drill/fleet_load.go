@@ -31,7 +31,7 @@ type loadProcess struct {
 	log   string
 }
 
-func startLoad(m Machine, stepLimit time.Duration) (*loadProcess, error) {
+func startLoad(m Machine, stepLimit time.Duration, start func(*exec.Cmd) error) (*loadProcess, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func startLoad(m Machine, stepLimit time.Duration) (*loadProcess, error) {
 	if err := errors.Join(inErr, outErr); err != nil {
 		return nil, err
 	}
-	if err := p.cmd.Start(); err != nil {
+	if err := start(p.cmd); err != nil {
 		return nil, err
 	}
 	setNiceness(p.cmd.Process.Pid, workerNiceness)

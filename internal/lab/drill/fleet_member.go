@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -128,6 +131,7 @@ func (m *member) startNodes(ctx context.Context, order nodesOrder) (_ none, err 
 	}
 	spec := m.machine.nodesSpec(filepath.Join(m.Dir, nodesDir))
 	spec.New = true
+	spec.Start = func(_ *launch.Site, cmd *exec.Cmd) error { return m.start(cmd) }
 	if m.cluster, err = launch.Join(spec, dir); err != nil {
 		return none{}, err
 	}
@@ -142,11 +146,18 @@ func (m *member) startNodes(ctx context.Context, order nodesOrder) (_ none, err 
 	return none{}, m.cluster.WaitReady(ctx)
 }
 
+func (m *member) start(cmd *exec.Cmd) error {
+	if m.ClocksApart {
+		offsetClocks(cmd, rand.Int64N(math.MaxInt32))
+	}
+	return cmd.Start()
+}
+
 func (m *member) setUp(ctx context.Context, _ none) (_ none, err error) {
 	if m.cluster == nil || m.load != nil {
 		return none{}, errNotStarted
 	}
-	if m.load, err = startLoad(*m.machine, m.StepLimit); err != nil {
+	if m.load, err = startLoad(*m.machine, m.StepLimit, m.start); err != nil {
 		return none{}, err
 	}
 	// The fault must be on time. Children would inherit this priority, and all have been started.

@@ -18,6 +18,9 @@ import (
 // From the fault on, a machine is read this often, and for this long at most.
 const readingPeriod, readFor = 400 * time.Millisecond, 30 * time.Second
 
+// countLead is how long before each end of the calm the nodes are asked for their counters. A frozen one cannot answer.
+const countLead = 500 * time.Millisecond
+
 func sleepUntil(ctx context.Context, t history.Time) bool {
 	return sleep.Until(ctx, t.Instant())
 }
@@ -64,17 +67,32 @@ func (m *member) play(ctx context.Context, p programme) (report played, err erro
 	if !m.victim() && m.machine.Workload.Storm > 0 && sleepUntil(ctx, p.Fault.Add(stormAfter)) {
 		m.load.signal(stormSignal)
 	}
-	if m.victim() && sleepUntil(ctx, p.Fault) {
+	suffer := func(from, until history.Time, strike, heal func() error) {
+		if !sleepUntil(ctx, from) {
+			return
+		}
 		report.Began = history.Now()
-		err = m.strike()
+		err = strike()
 		report.Struck = history.Now()
-		sleepUntil(ctx, p.Heal)
+		sleepUntil(ctx, until)
 		report.Healed = history.Now()
-		err = errors.Join(err, m.heal())
+		err = errors.Join(err, heal())
+	}
+	switch {
+	case m.victim():
+		suffer(p.Fault, p.Heal, m.strike, m.heal)
+	case slices.Contains(m.paused(), m.Host):
+		suffer(p.Pause, p.Pause.Add(longPause), m.pauseOwners, m.heal)
 	}
 	helpers.Wait()
-	return report, errors.Join(err, m.load.await(ctx, load.MomentReadBack))
+	err = errors.Join(err, m.load.await(ctx, load.MomentReadBack))
+	if stat, err := meter.Process(m.load.cmd.Process.Pid); err == nil {
+		report.LoadResidentMB = float64(stat.ResidentMemory()) / 1e6
+	}
+	return report, err
 }
+
+func (m *member) pauseOwners() error { return m.load.cmd.Process.Signal(syscall.SIGSTOP) }
 
 func (m *member) strike() error {
 	if m.Fault != CutOff {
@@ -112,10 +130,17 @@ func (m *member) measure(ctx context.Context, p programme) (readings meter.Readi
 			readings = append(readings, reading)
 		}
 	}
+	sleepUntil(ctx, p.Calm.Add(-countLead))
+	messagesBefore, _ := countMessages(ctx, m.cluster)
 	read(p.Calm)
 	before, _ := readNodes(m.cluster.Sites, nil)
+	sleepUntil(ctx, p.Fault.Add(-countLead))
+	counting, cancel := context.WithDeadline(ctx, p.Fault.Instant())
+	defer cancel()
+	messages, _ := countMessages(counting, m.cluster)
 	read(p.Fault)
 	nodes, _ = readNodes(m.cluster.Sites, before)
+	addMessages(nodes, messagesBefore, messages)
 	for at := p.Fault.Add(readingPeriod); at < min(p.Stop, p.Fault.Add(readFor)); at = at.Add(readingPeriod) {
 		read(at)
 	}

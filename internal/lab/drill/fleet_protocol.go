@@ -50,16 +50,18 @@ type nodesOrder struct {
 	Ahead time.Duration
 }
 
-// programme has the times of the traffic, of its measured part, and of the fault.
+// programme has the times of the traffic, of its measured part, of the fault, and of any pause of owners.
 type programme struct {
-	Start, Calm, Fault, Heal, Stop history.Time
+	Start, Calm, Fault, Heal, Pause, Stop history.Time
 }
 
 // played is what one machine did and used.
 type played struct {
-	// A machine of the first region began its fault, had it in full effect, and began to undo it.
+	// A machine that had a fault or a pause began it, had it in full effect, and began to undo it.
 	Began, Struck, Healed history.Time
-	Readings              meter.Readings
+	// LoadResidentMB is the memory of its load as the traffic ended.
+	LoadResidentMB float64
+	Readings       meter.Readings
 	// Nodes has the calm of each site's node.
 	Nodes map[string]nodeUsage
 }

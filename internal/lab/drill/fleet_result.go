@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"path/filepath"
 	"strings"
 	"time"
@@ -29,6 +30,13 @@ type FleetResult struct {
 	// FaultTook is from the first machine's beginning the fault until it was in effect on the last.
 	FaultTook tally.Millis `json:"fault_took_ms"`
 	Clocks    Clocks       `json:"clocks"`
+	// PausedSites had their controllers frozen after the recovery. Their records count among those moved.
+	PausedSites int `json:"paused_sites,omitempty"`
+	// MostResidentMB is the memory of the fullest machine's nodes in the calm, and of the largest load at its end.
+	MostResidentMB struct {
+		Nodes float64 `json:"nodes"`
+		Load  float64 `json:"load"`
+	} `json:"most_resident_mb"`
 	// The burst is from just before the first grant to the write gap's p99, timed from the fault.
 	BurstFrom tally.Millis `json:"burst_from_ms"`
 	BurstTo   tally.Millis `json:"burst_to_ms"`
@@ -83,9 +91,13 @@ func (c *conductor) weigh(summary *check.Summary, reports map[string]played) err
 		for _, host := range hosts {
 			readings := reports[host].Readings
 			m := machineFigures{Region: c.plan.regionName(region), Calm: readings.Rate(c.run.Start, fault.At), Burst: readings.Rate(from, to), Readings: readings}
-			for site := range reports[host].Nodes {
+			resident := 0.0
+			for site, node := range reports[host].Nodes {
 				m.Sites = append(m.Sites, site)
+				resident += node.ResidentMB
 			}
+			f.MostResidentMB.Nodes = max(f.MostResidentMB.Nodes, math.Round(resident))
+			f.MostResidentMB.Load = max(f.MostResidentMB.Load, math.Round(reports[host].LoadResidentMB))
 			machines[host] = m
 			f.Calm.add(host, m.Calm, f.Machines)
 			burst.add(host, m.Burst, len(hosts))
@@ -146,6 +158,7 @@ func (f *FleetResult) rows() []Row {
 		{"Machines", fmt.Sprintf("%d; clocks %v apart and corrected, drifting %v; the fault (%s) took %v",
 			f.Machines, f.Clocks.Apart, f.Clocks.Drift, f.Fault, f.FaultTook)},
 		{"  each in the calm", f.Calm.String()},
+		{"  memory at most", fmt.Sprintf("%v MB of nodes, %v MB of load", f.MostResidentMB.Nodes, f.MostResidentMB.Load)},
 		{"  the burst", fmt.Sprintf("from %v to %v", f.BurstFrom, f.BurstTo)},
 	}
 	for region := 1; region <= len(f.Burst); region++ {
@@ -154,6 +167,9 @@ func (f *FleetResult) rows() []Row {
 		rows = append(rows, Row{"  each of " + name + " in it", burst.String()}, Row{"  all of " + name + ", beyond the calm", fmt.Sprintf(
 			"%.1f core-seconds (nodes %.1f, load %.1f), %.0f packets and %.0f MB out, %.0f segments resent",
 			burst.Extra.Busy, burst.Extra.Nodes, burst.Extra.Load, burst.Extra.PacketsOut, burst.Extra.BytesOut/1e6, burst.Extra.Resent)})
+	}
+	if f.PausedSites > 0 {
+		rows = append(rows, Row{"  paused", fmt.Sprintf("the controllers of %d sites, for %v", f.PausedSites, longPause)})
 	}
 	if len(f.Absent) > 0 {
 		rows = append(rows, Row{"  absent", strings.Join(f.Absent, ", ")})

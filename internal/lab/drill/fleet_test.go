@@ -30,6 +30,8 @@ type rehearsed struct {
 	Passed   bool
 	Moved    int `json:"records_moved"`
 	Problems []string
+	Failback struct{ Count int } `json:"failback_ms"`
+	Storm    struct{ Count int } `json:"storm_ms"`
 	Fleet    struct {
 		Absent []string
 		Calm   MachinesUse
@@ -97,6 +99,21 @@ func TestAFleetsRegionIsCutOffAlive(t *testing.T) {
 	result := rehearse(t, "", "--fault", "cut").result()
 	require.True(t, result.Passed)
 	require.Equal(t, 200, result.Moved)
+}
+
+func TestABusyFleetMeetsEveryFaultInOneRun(t *testing.T) {
+	if !*all {
+		t.Skip("needs -drills.all")
+	}
+	if err := tryClocks(); err != nil {
+		t.Skip(err)
+	}
+	const busy = "--controllers 4 --pools 2 --scattered 0.5 --churn 10 --storm 20 --failback --cold-start"
+	result := rehearse(t, "", strings.Fields(busy+" --fault-for 6s --recovery 10s --pause-owners 1 --clocks-apart")...).result()
+	require.True(t, result.Passed)
+	// The dark region and the paused machine have half of the 600 records, give or take the scattering.
+	require.InDelta(t, 300, result.Failback.Count, 60)
+	require.Equal(t, 4*20, result.Storm.Count)
 }
 
 func TestAFleetThatLosesAMachineStillGivesAVerdict(t *testing.T) {

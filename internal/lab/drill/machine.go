@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -84,6 +85,7 @@ func (m Machine) RunLoad(ctx context.Context, when func(context.Context, load.Mo
 		Config:  m.loadAt(controllers, m.Workload),
 		History: filepath.Join(m.Dir, historyFile),
 	}
+	assignment.Cores = runtime.GOMAXPROCS(0)
 	if _, err := os.Stat(assignment.History); err == nil {
 		return fmt.Errorf("%s exists: each run needs a new cluster and new directories", assignment.History)
 	}

@@ -15,7 +15,7 @@ type RoleUsage struct {
 	CPUPercent  float64 `json:"cpu_percent"`
 	ResidentMB  float64 `json:"resident_mb"`
 	Descriptors int     `json:"descriptors"`
-	// Messages are those from other nodes. A drill across machines does not count them.
+	// Messages are those from other nodes.
 	MessagesPerSecond float64 `json:"messages_per_s"`
 }
 

@@ -34,13 +34,18 @@ var clockScenarios = []Scenario{{
 
 // separateClocks makes startIn offset each process's monotonic and boot clocks.
 func (d *Drill) separateClocks() error {
+	d.clocksApart = true
+	return tryClocks()
+}
+
+// tryClocks fails unless offsetClocks works here.
+func tryClocks() error {
 	own, _ := os.Readlink("/proc/self/ns/time")
 	probe := exec.Command("readlink", "/proc/self/ns/time")
 	offsetClocks(probe, 1)
 	if other, err := probe.Output(); err != nil || string(other) == own+"\n" {
 		return ErrNeedsClocks
 	}
-	d.clocksApart = true
 	return nil
 }
 

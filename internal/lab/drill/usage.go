@@ -50,6 +50,7 @@ type Usage struct {
 // nodeUsage is what one node has used, and holds.
 type nodeUsage struct {
 	CPUSeconds, ResidentMB, MessagesPerSecond float64
+	RenewalsPerSecond, RenewalBytesPerSecond  float64
 	Descriptors                               int
 }
 
@@ -93,7 +94,8 @@ func (d *Drill) sample(since sample) (s sample, err error) {
 
 // measureUsage measures the processes while wait runs, on systems that have /proc.
 func (d *Drill) measureUsage(wait func()) {
-	messagesBefore := d.countMessages()
+	messagesBefore, err := countMessages(d.ctx, d.cluster)
+	d.expect(err)
 	before, beforeErr := d.sample(sample{})
 	wait()
 	after, afterErr := d.sample(before)
@@ -108,16 +110,9 @@ func (d *Drill) measureUsage(wait func()) {
 		DatagramBytesPerSecond: float64(after.network.UDP.Bytes-before.network.UDP.Bytes) / seconds,
 		StreamBytesPerSecond:   float64(after.network.TCP.Bytes-before.network.TCP.Bytes) / seconds,
 	}
-	for i, now := range d.countMessages() {
-		if then := messagesBefore[i]; now.at.After(then.at) {
-			between := now.at.Sub(then.at).Seconds()
-			u.RenewalsPerSecond += (now.renewals - then.renewals) / between
-			u.RenewalBytesPerSecond += (now.renewalBytes - then.renewalBytes) / between
-			node := after.nodes[d.fleet[i].Name]
-			node.MessagesPerSecond = (now.received - then.received) / between
-			after.nodes[d.fleet[i].Name] = node
-		}
-	}
+	messages, err := countMessages(d.ctx, d.cluster)
+	d.expect(err)
+	addMessages(after.nodes, messagesBefore, messages)
 	u.addNodes(d.layout, after.nodes)
 	d.result.Usage = u
 }
@@ -131,6 +126,8 @@ func (u *Usage) addNodes(l *layout, nodes map[string]nodeUsage) {
 		node := nodes[site.Name]
 		u.NodeCPUSeconds += node.CPUSeconds
 		u.NodesResidentMB += node.ResidentMB
+		u.RenewalsPerSecond += node.RenewalsPerSecond
+		u.RenewalBytesPerSecond += node.RenewalBytesPerSecond
 		percent := 100 * node.CPUSeconds / u.Seconds
 		if percent > u.BusiestCPUPercent {
 			u.Busiest, u.BusiestCPUPercent = site.Name, percent
@@ -179,6 +176,8 @@ func profileNode(ctx context.Context, cluster *launch.Cluster, node *launch.Site
 }
 
 type messageCount struct {
+	site string
+	// at is zero if the node did not answer.
 	at                               time.Time
 	renewals, renewalBytes, received float64
 }
@@ -186,15 +185,18 @@ type messageCount struct {
 var messageMetric = regexp.MustCompile(`(?m)^kestrel_transport_(\w+)_total{kind="([^"]*)".*} (\S+)$`)
 
 // countMessages reads each node's counters.
-func (d *Drill) countMessages() []messageCount {
+func countMessages(ctx context.Context, cluster *launch.Cluster) ([]messageCount, error) {
 	const atOnce = 8
-	counts := make([]messageCount, len(d.fleet))
+	counts := make([]messageCount, len(cluster.Sites))
 	var group errgroup.Group
 	group.SetLimit(atOnce)
-	for i, node := range d.cluster.Sites {
+	for i, node := range cluster.Sites {
 		group.Go(func() error {
-			metrics, err := get(d.ctx, d.cluster, metricsURL(node, "transport_sent_messages", "transport_sent_bytes", "transport_received_messages"))
-			counts[i].at = time.Now()
+			metrics, err := get(ctx, cluster, metricsURL(node, "transport_sent_messages", "transport_sent_bytes", "transport_received_messages"))
+			if err != nil {
+				return err
+			}
+			counts[i].site, counts[i].at = node.Name, time.Now()
 			for _, match := range messageMetric.FindAllSubmatch(metrics, -1) {
 				value, _ := strconv.ParseFloat(string(match[3]), 64)
 				switch counter := string(match[1]); {
@@ -207,11 +209,26 @@ func (d *Drill) countMessages() []messageCount {
 					counts[i].renewals += value
 				}
 			}
-			return err
+			return nil
 		})
 	}
-	d.expect(group.Wait())
-	return counts
+	err := group.Wait()
+	return counts, err
+}
+
+// addMessages works out the nodes' rates between two counts.
+func addMessages(nodes map[string]nodeUsage, before, after []messageCount) {
+	for i, now := range after {
+		then := before[i]
+		if then.at.IsZero() || !now.at.After(then.at) {
+			continue
+		}
+		node, between := nodes[now.site], now.at.Sub(then.at).Seconds()
+		node.MessagesPerSecond = (now.received - then.received) / between
+		node.RenewalsPerSecond = (now.renewals - then.renewals) / between
+		node.RenewalBytesPerSecond = (now.renewalBytes - then.renewalBytes) / between
+		nodes[now.site] = node
+	}
 }
 
 // metricsURL names the counters that are wanted. Whole scrapes of a thousand nodes would load the machine.

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,10 +24,10 @@ import (
 )
 
 const (
-	// inFlight bounds a process's requests outside the steady traffic.
-	inFlight = 512
-	// A process starts so many sites' worth of controllers at once, each with so many requests in flight. A start
-	// costs a node dozens of handshakes, and nodes that share a machine cannot all afford them at once.
+	// triesAtOnce is how many old fences a process tries at once, for each of its cores.
+	triesAtOnce = 1024
+	// A process starts so many sites' worth of controllers at once, each with so many requests in flight for every two
+	// of its cores. A start costs a node dozens of handshakes, and nodes that share a machine cannot all afford them at once.
 	startingAtOnce, startingWidth = 3, 256
 	retryPause                    = 100 * time.Millisecond
 	pollPeriod                    = 20 * time.Millisecond
@@ -42,6 +41,8 @@ type Config struct {
 	Neighbours map[string][]string `json:"neighbours"`
 	// Sites are those of this process, as indexes into Fleet.
 	Sites []int32 `json:"sites"`
+	// Cores is how many the process and its sites' nodes have to themselves, or zero on a shared machine.
+	Cores int `json:"cores"`
 }
 
 // Load is the controllers of one process.
@@ -57,11 +58,14 @@ type Load struct {
 	// busy counts operations that have begun and are not yet in the history.
 	busy                                                atomic.Int64
 	written, doubted, inherited, returned, acked, fails atomic.Int64
+	// lost counts the initial records whose leases were taken from here.
+	lost atomic.Int64
 	// news is signalled when a record is inherited.
 	news chan struct{}
 
-	stopTraffic context.CancelFunc
-	traffic     sync.WaitGroup
+	trafficBegan time.Time
+	stopTraffic  context.CancelFunc
+	traffic      sync.WaitGroup
 	// trouble is the first thing that the history cannot express.
 	trouble atomic.Pointer[error]
 	// unfinished is nil unless the load is doomed.
@@ -137,6 +141,7 @@ func (l *Load) SetUp(ctx context.Context) error {
 		atOnce = len(l.controllers)
 	}
 	turns := make(chan struct{}, atOnce)
+	width := startingWidth * max(1, l.Cores/2) / int(l.keys.perSite)
 	var taken atomic.Int64
 	err := l.each(ctx, func(ctx context.Context, c *controller) error {
 		turns <- struct{}{}
@@ -144,7 +149,7 @@ func (l *Load) SetUp(ctx context.Context) error {
 		if err := retry(ctx, func() error { return c.open(ctx) }); err != nil {
 			return err
 		}
-		return demand.Each(ctx, len(c.own), startingWidth/int(l.keys.perSite), func(i int) error {
+		return demand.Each(ctx, len(c.own), width, func(i int) error {
 			return retry(ctx, func() error {
 				held, err := c.acquire(ctx, c.own[i], 0, 0)
 				if err == nil {
@@ -167,21 +172,6 @@ func (l *Load) SetUp(ctx context.Context) error {
 		err = errors.Join(err, fmt.Errorf("other owners had %d of the records", taken.Load()))
 	}
 	return err
-}
-
-// Settle returns once no lease is in doubt.
-func (l *Load) Settle(ctx context.Context) error {
-	return await(ctx, "leases in doubt", func() bool {
-		sure := l.doubted.Load() == 0
-		// Asking makes a library that has just been woken look at the clock.
-		for _, c := range l.controllers {
-			if c.session == nil {
-				continue // Its set-up failed.
-			}
-			sure = sure && !slices.ContainsFunc(c.session.Leases(), func(held *client.Lease) bool { return errors.Is(held.Err(), client.ErrDoubt) })
-		}
-		return sure
-	})
 }
 
 // Drain makes every controller give up its records.

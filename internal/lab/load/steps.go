@@ -22,6 +22,7 @@ const (
 	Settle       Step = "settle"
 	TryOldFences Step = "try old fences"
 	StopTraffic  Step = "stop traffic"
+	AwaitMoves   Step = "await moves"
 	ReadBack     Step = "read back"
 	Finish       Step = "finish"
 )
@@ -59,7 +60,7 @@ func (l *Load) doWithin(ctx context.Context, step Step, limit time.Duration) err
 	defer cancel()
 	do, known := map[Step]func(context.Context) error{
 		SetUp: l.SetUp, Drain: l.Drain, Settle: l.Settle, TryOldFences: l.TryOldFences,
-		StopTraffic: l.StopTraffic, ReadBack: l.ReadBack, Finish: l.Finish, Doom: l.doom, Crash: l.crash,
+		StopTraffic: l.StopTraffic, AwaitMoves: l.AwaitMoves, ReadBack: l.ReadBack, Finish: l.Finish, Doom: l.doom, Crash: l.crash,
 		StartTraffic: func(context.Context) error { l.StartTraffic(); return nil },
 	}[step]
 	if !known {

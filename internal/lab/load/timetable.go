@@ -71,6 +71,7 @@ func (l *Load) Keep(ctx context.Context, times Timetable) (problems error) {
 	await(stop)
 	take(StopTraffic)
 	take(Settle)
+	take(AwaitMoves)
 	readBack := when(MomentReadBack)
 	take(TryOldFences)
 	await(readBack)

@@ -88,6 +88,7 @@ func (s *schedule) any() *lease {
 
 // StartTraffic starts the open-loop traffic, which runs until StopTraffic.
 func (l *Load) StartTraffic() {
+	l.trafficBegan = time.Now()
 	var ctx context.Context
 	ctx, l.stopTraffic = context.WithCancel(context.Background())
 	l.traffic.Go(func() { l.writeOnSchedule(ctx) })

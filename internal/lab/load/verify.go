@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
 )
 
@@ -15,15 +17,19 @@ const madeUp = 1 << 30
 // TryOldFences writes under the fence of every lease that has ended, and under a made-up one. It
 // goes round the lease, since the library would refuse such a write without asking the cluster.
 func (l *Load) TryOldFences(ctx context.Context) error {
-	return l.each(ctx, func(ctx context.Context, c *controller) error {
-		tries := c.oldFences()
-		return c.parallel(ctx, len(tries), func(i int) error {
-			return retry(ctx, func() error { return c.try(ctx, tries[i]) })
-		})
+	var tries []fenced
+	for _, c := range l.controllers {
+		tries = append(tries, c.oldFences()...)
+	}
+	// In order, they would all be at one node at a time.
+	rand.Shuffle(len(tries), func(i, j int) { tries[i], tries[j] = tries[j], tries[i] })
+	return demand.Each(ctx, len(tries), triesAtOnce*max(1, l.Cores), func(i int) error {
+		return retry(ctx, func() error { return tries[i].by.try(ctx, tries[i]) })
 	})
 }
 
 type fenced struct {
+	by     *controller
 	record uint32
 	fence  client.Fence
 }
@@ -33,11 +39,11 @@ func (c *controller) oldFences() (tries []fenced) {
 	defer c.mutex.Unlock()
 	for _, held := range c.leases {
 		if len(tries) == 0 {
-			tries = append(tries, fenced{held.record, held.Fence() + madeUp})
+			tries = append(tries, fenced{c, held.record, held.Fence() + madeUp})
 		}
 		if held.state.Load() == ended && !held.tried {
 			held.tried = true
-			tries = append(tries, fenced{held.record, held.Fence()})
+			tries = append(tries, fenced{c, held.record, held.Fence()})
 		}
 	}
 	return tries
@@ -62,7 +68,7 @@ func (c *controller) try(ctx context.Context, old fenced) error {
 // ReadBack reads every record that was ever made in the homes of this process's sites.
 func (l *Load) ReadBack(ctx context.Context) error {
 	const homesAtOnce = 16
-	turns := make(chan struct{}, homesAtOnce)
+	turns := make(chan struct{}, homesAtOnce*max(1, l.Cores/2))
 	return l.each(ctx, func(ctx context.Context, c *controller) error {
 		turns <- struct{}{}
 		defer func() { <-turns }()
