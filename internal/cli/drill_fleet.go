@@ -42,7 +42,7 @@ through the drill and prints the result. All exit 0 only if it passed. Use a pri
 	flags.DurationVar(&fleet.ClockError, "clock-error", fleet.ClockError, "the error that may remain in the clocks once they are measured")
 	flags.DurationVar(&fleet.JoinLimit, "join-limit", fleet.JoinLimit, "how long to wait for all machines to start, before going on without the rest")
 	flags.DurationVar(&fleet.StepLimit, "step-limit", fleet.StepLimit, "give up the set-up, or any other step, after so long")
-	flags.BoolVar(&fleet.Profile, "profile", false, "write CPU profiles of the surviving nodes to --dir")
+	flags.BoolVar(&fleet.Profile, "profile", false, "write CPU and heap profiles of the surviving nodes to --dir")
 	output.flags(flags)
 	requireFlags(command, "region", "dir")
 	return command

@@ -2935,9 +2935,11 @@ type StatsQuery struct {
 	Controllers bool `protobuf:"varint,1,opt,name=controllers,proto3" json:"controllers,omitempty"`
 	// Asks for the newest so many failovers, and as many planned moves.
 	Episodes uint32 `protobuf:"varint,2,opt,name=episodes,proto3" json:"episodes,omitempty"`
-	// Asks for Stats.owed and each pool's waiting lots, told apart by which of the prefixes cover them.
+	// Asks for each pool's room and waiting lots, told apart by which of the prefixes cover them.
 	Survey   bool     `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"`
 	Prefixes []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// Asks a survey for Stats.owed, of the controllers whose sites are in these regions.
+	OwedRegions []string `protobuf:"bytes,8,rep,name=owed_regions,json=owedRegions,proto3" json:"owed_regions,omitempty"`
 	// Asks for Stats.holdings, told apart likewise.
 	Holdings bool `protobuf:"varint,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// Asks for Stats.drains.
@@ -3002,6 +3004,13 @@ func (x *StatsQuery) GetSurvey() bool {
 func (x *StatsQuery) GetPrefixes() []string {
 	if x != nil {
 		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *StatsQuery) GetOwedRegions() []string {
+	if x != nil {
+		return x.OwedRegions
 	}
 	return nil
 }
@@ -5499,7 +5508,11 @@ type Stats_Pool struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	Orphans uint64                 `protobuf:"varint,3,opt,name=orphans,proto3" json:"orphans,omitempty"`
-	// One for each attached session of the pool.
+	// The rest is only in surveys.
+	Shares []*Stats_Pool_Share `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	// The most records that one session holds.
+	Largest uint32 `protobuf:"varint,6,opt,name=largest,proto3" json:"largest,omitempty"`
+	// The sessions that have inherited or drain. While lots wait, also those that have room or are silent.
 	Rooms         []*Stats_Pool_Room `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	Waiting       []*Stats_Lots      `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5557,6 +5570,20 @@ func (x *Stats_Pool) GetOrphans() uint64 {
 	return 0
 }
 
+func (x *Stats_Pool) GetShares() []*Stats_Pool_Share {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *Stats_Pool) GetLargest() uint32 {
+	if x != nil {
+		return x.Largest
+	}
+	return 0
+}
+
 func (x *Stats_Pool) GetRooms() []*Stats_Pool_Room {
 	if x != nil {
 		return x.Rooms
@@ -5576,7 +5603,6 @@ type Stats_Pool_Room struct {
 	Site      string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Capacity  uint32                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Inherited uint32                 `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	Held      uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	Session   uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
 	Draining  bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The replica does not hear the session, or not well enough for it to inherit.
@@ -5640,13 +5666,6 @@ func (x *Stats_Pool_Room) GetInherited() uint32 {
 	return 0
 }
 
-func (x *Stats_Pool_Room) GetHeld() uint32 {
-	if x != nil {
-		return x.Held
-	}
-	return 0
-}
-
 func (x *Stats_Pool_Room) GetSession() uint64 {
 	if x != nil {
 		return x.Session
@@ -5682,6 +5701,76 @@ func (x *Stats_Pool_Room) GetTotalCapacity() uint32 {
 	return 0
 }
 
+// Share sums up the pool's sessions in one region.
+type Stats_Pool_Share struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Held   uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	// How many more records they may inherit, and how many of them have any room.
+	Room          uint64 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
+	Heirs         uint32 `protobuf:"varint,4,opt,name=heirs,proto3" json:"heirs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stats_Pool_Share) Reset() {
+	*x = Stats_Pool_Share{}
+	mi := &file_wire_cell_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stats_Pool_Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stats_Pool_Share) ProtoMessage() {}
+
+func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stats_Pool_Share.ProtoReflect.Descriptor instead.
+func (*Stats_Pool_Share) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 3, 1}
+}
+
+func (x *Stats_Pool_Share) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Stats_Pool_Share) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Stats_Pool_Share) GetRoom() uint64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *Stats_Pool_Share) GetHeirs() uint32 {
+	if x != nil {
+		return x.Heirs
+	}
+	return 0
+}
+
 type Deal_Heir struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -5693,7 +5782,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +5794,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +5834,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5757,7 +5846,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6043,13 +6132,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\xdd\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\x80\x02\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
 	"\bepisodes\x18\x02 \x01(\rR\bepisodes\x12\x16\n" +
 	"\x06survey\x18\x03 \x01(\bR\x06survey\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12!\n" +
+	"\fowed_regions\x18\b \x03(\tR\vowedRegions\x12\x1a\n" +
 	"\bholdings\x18\x05 \x01(\bR\bholdings\x12\x16\n" +
 	"\x06drains\x18\x06 \x01(\bR\x06drains\x12)\n" +
 	"\x05count\x18\a \x03(\v2\x13.kestrel.wire.DrainR\x05count\"7\n" +
@@ -6093,7 +6183,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xab\f\n" +
+	"\x05OWNER\x10\x02\"\xce\r\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12\x1f\n" +
 	"\vduty_orders\x18, \x01(\x04R\n" +
@@ -6134,23 +6224,29 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tinherited\x18\x04 \x01(\rR\tinherited\x12\x12\n" +
 	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12%\n" +
-	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xad\x03\n" +
+	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xd0\x04\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
-	"\aorphans\x18\x03 \x01(\x04R\aorphans\x123\n" +
+	"\aorphans\x18\x03 \x01(\x04R\aorphans\x126\n" +
+	"\x06shares\x18\x05 \x03(\v2\x1e.kestrel.wire.Stats.Pool.ShareR\x06shares\x12\x18\n" +
+	"\alargest\x18\x06 \x01(\rR\alargest\x123\n" +
 	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x122\n" +
-	"\awaiting\x18\v \x03(\v2\x18.kestrel.wire.Stats.LotsR\awaiting\x1a\xf3\x01\n" +
+	"\awaiting\x18\v \x03(\v2\x18.kestrel.wire.Stats.LotsR\awaiting\x1a\xe5\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1c\n" +
-	"\tinherited\x18\x03 \x01(\rR\tinherited\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\rR\x04held\x12\x18\n" +
+	"\tinherited\x18\x03 \x01(\rR\tinherited\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05unfit\x18\x14 \x01(\bR\x05unfit\x12\x16\n" +
 	"\x06silent\x18\x15 \x01(\bR\x06silent\x12%\n" +
-	"\x0etotal_capacity\x18\x16 \x01(\rR\rtotalCapacity\"\xbd\x03\n" +
+	"\x0etotal_capacity\x18\x16 \x01(\rR\rtotalCapacityJ\x04\b\x04\x10\x05\x1a]\n" +
+	"\x05Share\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x12\n" +
+	"\x04room\x18\x03 \x01(\x04R\x04room\x12\x14\n" +
+	"\x05heirs\x18\x04 \x01(\rR\x05heirs\"\xbd\x03\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -6389,7 +6485,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -6444,15 +6540,16 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Stats_Attached)(nil),      // 50: kestrel.wire.Stats.Attached
 	(*Stats_Pool)(nil),          // 51: kestrel.wire.Stats.Pool
 	(*Stats_Pool_Room)(nil),     // 52: kestrel.wire.Stats.Pool.Room
-	(*Deal_Heir)(nil),           // 53: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 54: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 55: kestrel.wire.Shortage
-	(*Touch)(nil),               // 56: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 57: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 58: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 59: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 60: kestrel.wire.HostList
-	(*Episode)(nil),             // 61: kestrel.wire.Episode
+	(*Stats_Pool_Share)(nil),    // 53: kestrel.wire.Stats.Pool.Share
+	(*Deal_Heir)(nil),           // 54: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 55: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 56: kestrel.wire.Shortage
+	(*Touch)(nil),               // 57: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 58: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 59: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 60: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 61: kestrel.wire.HostList
+	(*Episode)(nil),             // 62: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -6460,7 +6557,7 @@ var file_wire_cell_proto_depIdxs = []int32{
 	39, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
 	40, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	41, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	55, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	56, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
 	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	12, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -6474,8 +6571,8 @@ var file_wire_cell_proto_depIdxs = []int32{
 	20, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11, // 17: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
 	18, // 18: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	56, // 19: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	57, // 20: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	57, // 19: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	58, // 20: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
 	8,  // 21: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
 	9,  // 22: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
 	8,  // 23: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
@@ -6489,14 +6586,14 @@ var file_wire_cell_proto_depIdxs = []int32{
 	35, // 31: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
 	35, // 32: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
 	24, // 33: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	58, // 34: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	59, // 34: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
 	2,  // 35: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
 	26, // 36: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
 	27, // 37: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
 	28, // 38: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
 	29, // 39: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
 	30, // 40: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	59, // 41: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	60, // 41: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
 	17, // 42: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
 	0,  // 43: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
 	35, // 44: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
@@ -6505,7 +6602,7 @@ var file_wire_cell_proto_depIdxs = []int32{
 	33, // 47: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
 	34, // 48: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
 	36, // 49: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	60, // 50: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	61, // 50: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
 	3,  // 51: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
 	32, // 52: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
 	17, // 53: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
@@ -6513,35 +6610,36 @@ var file_wire_cell_proto_depIdxs = []int32{
 	35, // 55: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
 	51, // 56: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
 	50, // 57: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	61, // 58: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	62, // 58: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
 	49, // 59: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
 	4,  // 60: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
 	43, // 61: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
 	38, // 62: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
 	37, // 63: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
 	39, // 64: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	60, // 65: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	61, // 65: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
 	9,  // 66: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 67: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	54, // 67: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
 	9,  // 68: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
 	42, // 69: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
 	42, // 70: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
 	44, // 71: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
 	9,  // 72: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	54, // 73: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	55, // 74: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	55, // 73: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	56, // 74: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
 	17, // 75: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
 	17, // 76: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
 	48, // 77: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
 	9,  // 78: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	52, // 79: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 80: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 81: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	53, // 79: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	52, // 80: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 81: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 82: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -6588,7 +6686,7 @@ func file_wire_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,12 +1,18 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+)
 
 // BaseSite is the site at which the controller's sessions are opened while its own node serves.
 func (c *Controller) BaseSite() string { return cmp.Or(c.GetOwnSite(), c.GetSite()) }
 
 // Origin is the name by which a controller's sessions know each other, wherever each was opened.
 func (c *Controller) Origin() string { return c.GetName() + "@" + c.BaseSite() }
+
+// SiteOfOrigin is the site in what Origin returned.
+func SiteOfOrigin(origin string) string { return origin[strings.LastIndex(origin, "@")+1:] }
 
 // SharesAddress reports whether two sessions have the same own node. That outlasts its site: once "nyc" is retired, a new
 // process that still lists it first opens at "bos" and counts as bos's, but the session that it replaces is nyc's.

@@ -125,8 +125,6 @@ type PoolMember struct {
 	Capacity uint32                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The cell of the session's own site.
 	HomeCell uint64 `protobuf:"varint,3,opt,name=home_cell,json=homeCell,proto3" json:"home_cell,omitempty"`
-	// The cells in which the session may hold leases.
-	Holding []uint64 `protobuf:"varint,4,rep,packed,name=holding,proto3" json:"holding,omitempty"`
 	// The plan that the session follows now, which a new surveyor carries on from.
 	Plan *StandbyPlan `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The keys that the session may hold, or empty for all.
@@ -188,13 +186,6 @@ func (x *PoolMember) GetHomeCell() uint64 {
 		return x.HomeCell
 	}
 	return 0
-}
-
-func (x *PoolMember) GetHolding() []uint64 {
-	if x != nil {
-		return x.Holding
-	}
-	return nil
 }
 
 func (x *PoolMember) GetPlan() *StandbyPlan {
@@ -554,17 +545,16 @@ const file_wire_standby_proto_rawDesc = "" +
 	"invitation\x12K\n" +
 	"\x11invitation_answer\x18\x05 \x01(\v2\x1e.kestrel.wire.InvitationAnswerR\x10invitationAnswer\x12\x0e\n" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x16\n" +
-	"\x06origin\x18\a \x01(\tR\x06origin\"\xfb\x01\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\"\xe7\x01\n" +
 	"\n" +
 	"PoolMember\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1b\n" +
-	"\thome_cell\x18\x03 \x01(\x04R\bhomeCell\x12\x18\n" +
-	"\aholding\x18\x04 \x03(\x04R\aholding\x12-\n" +
+	"\thome_cell\x18\x03 \x01(\x04R\bhomeCell\x12-\n" +
 	"\x04plan\x18\x05 \x01(\v2\x19.kestrel.wire.StandbyPlanR\x04plan\x12\x1a\n" +
 	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12#\n" +
 	"\rsame_prefixes\x18\a \x01(\bR\fsamePrefixes\x12\x16\n" +
-	"\x06origin\x18\b \x01(\tR\x06origin\"]\n" +
+	"\x06origin\x18\b \x01(\tR\x06originJ\x04\b\x04\x10\x05\"]\n" +
 	"\vStandbyPlan\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +

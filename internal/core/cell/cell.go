@@ -33,6 +33,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 	c := &Cell{Replica: member, state: state, now: now}
 	c.permits = permits{register: permit.NewRegister(now), ending: map[lease.SessionID]time.Duration{}}
 	member.ExpiryNear = c.expiryNear
+	state.RegionOf = func(site string) string { return c.Geography.RegionOf(site) }
 	state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
 	state.Touched = c.register.Touch
 	state.Unheard = c.register.Unheard

@@ -26,6 +26,8 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	}
 	if query.GetSurvey() {
 		s.survey(query.Prefixes, stats)
+		s.sumOffers(stats)
+		stats.Owed = s.owedIn(query.OwedRegions)
 	}
 	if query.GetHoldings() {
 		s.listHoldings(query.Prefixes, stats)

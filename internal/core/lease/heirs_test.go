@@ -233,7 +233,7 @@ func TestOrphansFailBackOutsideTheCapacity(t *testing.T) {
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
 	c.restart()
 	owed := func() []string {
-		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Survey: true}}})
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Survey: true, OwedRegions: []string{""}}}})
 		return answer.Stats.Owed
 	}
 	require.Equal(t, []string{"b@site"}, owed())

@@ -314,10 +314,6 @@ func (s *State) stats() *wire.Stats {
 		if pools[name] == nil {
 			pools[name] = &wire.Stats_Pool{Name: name}
 		}
-		pools[name].Rooms = append(pools[name].Rooms, &wire.Stats_Pool_Room{
-			Site: c.Controller.Site, Capacity: uint32(c.inherited + c.room()), Inherited: uint32(c.inherited), Held: uint32(c.records.Len()),
-			Session: uint64(c.id), Draining: c.Draining, Unfit: s.Unfit != nil && s.Unfit(c.id), Silent: s.silent(c), TotalCapacity: c.TotalCapacity,
-		})
 	}
 	for _, name := range slices.Sorted(maps.Keys(pools)) {
 		stats.Pools = append(stats.Pools, pools[name])

@@ -75,7 +75,7 @@ func TestRestartsAndPreloadsChangeNoAnswer(t *testing.T) {
 				restarted.Save()
 				restarted.Preload(SessionID(rapid.IntRange(1, 3).Draw(t, "preloaded")), 2)
 			}
-			queries := []*wire.Query{{Kind: &wire.Query_Stats{}}, {Kind: &wire.Query_List{List: &wire.ListQuery{Values: true}}}}
+			queries := []*wire.Query{{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Controllers: true, Survey: true}}}, {Kind: &wire.Query_List{List: &wire.ListQuery{Values: true}}}}
 			steady.Sessions(func(s Session) bool {
 				queries = append(queries, &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: uint64(s.ID), Attachment: s.Attachment}}})
 				return true

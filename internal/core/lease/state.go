@@ -35,6 +35,8 @@ type State struct {
 	Unfit func(SessionID) bool
 	// Unheard, if set, is how long a session has been silent. It is local, and bears only on statistics.
 	Unheard func(SessionID) time.Duration
+	// RegionOf, if set, places a site. It is local, and bears only on surveys.
+	RegionOf func(site string) string
 	// Touched, if set, hears of each touch of an attached session as it is applied. It is local.
 	Touched func(Session, *wire.Touch_Session)
 	// Spent, if set, is how much of the longest permit a session has used up. It is local, and bears only on exports.

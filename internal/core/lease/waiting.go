@@ -2,7 +2,6 @@ package lease
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -107,9 +106,8 @@ func (t *tally) add(lot []*record, expected bool) {
 	kind.Count++
 }
 
-// survey adds to a cell's statistics what those who plan the standbys must know.
+// survey adds to a cell's statistics the lots that need an heir.
 func (s *State) survey(prefixes []string, stats *wire.Stats) {
-	stats.Owed = slices.Sorted(maps.Keys(s.displaced))
 	cuts, tallies, seen := s.stretchesOf(prefixes), map[string]*tally{}, map[lotName]bool{}
 	for _, pool := range stats.Pools {
 		tallies[pool.Name] = newTally(cuts)

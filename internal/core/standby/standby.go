@@ -5,7 +5,8 @@
 // however small the pool is, and each member gets only a few cells however large the fleet is. A
 // region works hardest for the cells that it would lead if their own region were lost: each member
 // takes one of that region's cells, so that its records spread evenly, and members at the sites that
-// will then be busiest take none. Other regions stand by only where room is short. A plan changes
+// will then be busiest take none. A site's members prefer the same cell, whatever their pools, because
+// connections and permits are for a site and a cell. Other regions stand by only where room is short. A plan changes
 // as little as it can, because each change is an entry in a cell's log.
 //
 // Lots that wait for an heir come before all that. Each is promised room at one member that may hold
@@ -65,6 +66,10 @@ type Demand struct {
 	// SuccessorRoom is what members in the succeeding region can still inherit, and SuccessorHeirs
 	// how many of them have room.
 	SuccessorRoom, SuccessorHeirs int
+	// LeftToNearer says that regions with voters of the cell stand by, or did until just now, and this one has none.
+	LeftToNearer bool
+	// Mixed says that the pool has members for other keys, which other regions' heirs may all be.
+	Mixed bool
 	// Waiting is what finds no heir, as of the time At, which is not zero.
 	Waiting []Lots
 	At      time.Duration
@@ -90,13 +95,24 @@ func (d Demand) need() int {
 		return d.Records
 	case Leads:
 		return min(d.Records, max(2*d.Largest+1, d.Abroad))
-	default:
-		// So few may be the owners themselves.
-		if d.SuccessorHeirs < fewHeirs {
-			return max(d.Records-d.SuccessorRoom, min(d.Records, 1))
-		}
-		return max(d.Records-d.SuccessorRoom, 0)
 	}
+	need := Shortfall(d.Records, d.SuccessorRoom, d.SuccessorHeirs)
+	if d.LeftToNearer && d.starved == 0 {
+		need = 0
+	}
+	if d.Mixed {
+		need = max(need, min(d.Records, 1))
+	}
+	return need
+}
+
+// Shortfall is for how many of a cell's records some heirs, with so much room among them, do not provide.
+func Shortfall(records, room, heirs int) int {
+	// So few may be the owners themselves.
+	if heirs < fewHeirs {
+		return max(records-room, min(records, 1))
+	}
+	return max(records-room, 0)
 }
 
 // Plan is how many records a member may inherit in each cell, counting those that it already has.
@@ -107,14 +123,14 @@ type Member struct {
 	Session  uint64
 	Capacity int
 	Site     string
+	// Place is that of the site in its region's list.
+	Place int
 	// Prefixes are those of the keys that it may hold, or empty for all.
 	Prefixes []string
 	// Relays says that the site carries the renewals of others.
 	Relays bool
 	// Home is the cell of the member's site, with which it always stands by, or zero.
-	Home group.ID
-	// Holding is the cells in which it holds leases, and so can stand by at no cost.
-	Holding   []group.ID
+	Home      group.ID
 	Inherited map[group.ID]int
 	// Current is nil for a member that has no plan yet.
 	Current Plan
@@ -152,7 +168,7 @@ func Plans(members []Member, demands []Demand) []Plan {
 			open = append(open, seats[i])
 		}
 	}
-	slices.SortFunc(open, func(a, b *seat) int { return cmp.Compare(a.Session, b.Session) })
+	slices.SortFunc(open, func(a, b *seat) int { return cmp.Or(a.Place-b.Place, cmp.Compare(a.Session, b.Session)) })
 
 	regions := map[string][]Demand{}
 	byCell := map[group.ID]Demand{}
@@ -168,8 +184,11 @@ func Plans(members []Member, demands []Demand) []Plan {
 	for _, region := range slices.Sorted(maps.Keys(regions)) {
 		cells := regions[region]
 		slices.SortFunc(cells, func(a, b Demand) int { return cmp.Compare(a.Cell, b.Cell) })
-		able := unburdened(open, cells)
-		deal(able, cells, wantedHeirs(able, cells, len(demands) <= fewCells))
+		everywhere := len(demands) <= fewCells
+		if everywhere || slices.ContainsFunc(cells, func(d Demand) bool { return d.need()+d.starved > 0 }) {
+			able := unburdened(open, cells)
+			deal(able, cells, wantedHeirs(able, cells, everywhere))
+		}
 	}
 	promiseRoom(seats, claims, byCell)
 
@@ -219,7 +238,7 @@ func freeRoom(seats []*seat) (free int) {
 }
 
 // wantedHeirs is how many members each of one region's cells should have.
-func wantedHeirs(open []*seat, cells []Demand, smallFleet bool) []int {
+func wantedHeirs(open []*seat, cells []Demand, everywhere bool) []int {
 	need, free := 0, freeRoom(open)+1
 	for _, d := range cells {
 		need += d.need()
@@ -228,7 +247,7 @@ func wantedHeirs(open []*seat, cells []Demand, smallFleet bool) []int {
 	wanted := make([]int, len(cells))
 	for i, d := range cells {
 		share := min(int(math.Round(float64(len(open))*float64(d.need())/float64(max(need, 1)))), d.need()/lot)
-		if d.need() > 0 || smallFleet {
+		if d.need() > 0 || everywhere {
 			share = max(share, fewHeirs)
 		}
 		if d.starved > 0 {
@@ -237,61 +256,4 @@ func wantedHeirs(open []*seat, cells []Demand, smallFleet bool) []int {
 		wanted[i] = min(share, len(open))
 	}
 	return wanted
-}
-
-// deal gives each of one region's cells about its wanted number of heirs, and each member about
-// the same number of those cells, keeping what it can of the current plans.
-func deal(open []*seat, cells []Demand, wanted []int) {
-	if len(open) == 0 {
-		return
-	}
-	total := 0
-	for _, count := range wanted {
-		total += count
-	}
-	// A total that rounding has put just over a multiple of the members must not raise the limit.
-	limit := max(1, (total-len(open)/10+len(open)-1)/len(open))
-	counts := make([]int, len(cells))
-	give := func(s *seat, i int) {
-		s.cells[cells[i].Cell] = true
-		s.load++
-		counts[i]++
-	}
-	for _, s := range open {
-		s.load = 0
-		for i, d := range cells {
-			if s.Home == d.Cell {
-				give(s, i)
-			}
-		}
-	}
-	// One heir too many is tolerated, or every small change in demand would move somebody.
-	for _, s := range open {
-		for i, d := range cells {
-			if _, had := s.Current[d.Cell]; had && !s.cells[d.Cell] && s.load < limit && counts[i] < wanted[i]+min(wanted[i], 1) {
-				give(s, i)
-			}
-		}
-	}
-	for i, d := range cells {
-		// attachments is how many the member would have with this cell, as far as they cost anything.
-		attachments := func(s *seat) int {
-			if slices.Contains(s.Holding, d.Cell) {
-				return 0
-			}
-			return len(s.cells) + 1
-		}
-		for counts[i] < wanted[i] {
-			var best *seat
-			for _, s := range open {
-				if !s.cells[d.Cell] && (best == nil || cmp.Or(s.load-best.load, attachments(s)-attachments(best)) < 0) {
-					best = s
-				}
-			}
-			if best.load >= limit && counts[i] >= max(fewHeirs, wanted[i]-wanted[i]/4) && d.starved == 0 {
-				break
-			}
-			give(best, i)
-		}
-	}
 }

@@ -183,13 +183,27 @@ func TestHeirsKeepOffTheSitesThatCarryTheBurst(t *testing.T) {
 	}
 }
 
-func TestLeasesInManyCellsChangeNoPlan(t *testing.T) {
-	members, demands := reference(200, 1950)
-	follow(t, members, demands)
-	for i := range members {
-		members[i].Holding = []group.ID{demands[20+i%60].Cell, demands[20+i%7].Cell}
+func TestASitesMembersStandByAtTheSameCellsInEveryPool(t *testing.T) {
+	const sites, pools = 100, 5
+	random, links := rand.New(rand.NewPCG(5, 6)), map[[2]uint64]bool{}
+	for range pools {
+		members, demands := reference(2*sites, 1950)
+		for i, order := range random.Perm(len(members)) {
+			members[i].Session, members[i].Place = random.Uint64(), order%sites
+		}
+		for arrived := 10; arrived <= len(members); arrived += 10 {
+			follow(t, members[:arrived], demands)
+		}
+		requireEvenTakeover(t, members, demands, 0.05)
+		for _, m := range members {
+			for _, d := range demands[20:40] {
+				if m.Current[d.Cell] > 0 {
+					links[[2]uint64{uint64(m.Place), uint64(d.Cell)}] = true
+				}
+			}
+		}
 	}
-	require.Zero(t, follow(t, members, demands))
+	require.Len(t, links, sites)
 }
 
 func TestLotsThatAMemberMayNotHoldTakeNoneOfItsRoom(t *testing.T) {

@@ -153,7 +153,7 @@ func (d *Drill) noteNetwork() {
 	}
 }
 
-// startProfiles profiles the chosen nodes' CPU over the calm, and again over the first fault.
+// startProfiles profiles the chosen nodes' CPU over the calm, and again over the first fault, and then their heaps.
 func (d *Drill) startProfiles() {
 	for _, name := range d.Profile {
 		d.helpers.Go(func() {
@@ -165,14 +165,17 @@ func (d *Drill) startProfiles() {
 }
 
 func profileNode(ctx context.Context, cluster *launch.Cluster, node *launch.Site, dir string, calm time.Duration) error {
-	take := func(stage string, duration time.Duration) error {
-		profile, err := get(ctx, cluster, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", node.HTTP, max(duration.Seconds(), 1)))
+	cpu := func(duration time.Duration) string {
+		return fmt.Sprintf("profile?seconds=%.0f", max(duration.Seconds(), 1))
+	}
+	take := func(stage, query string) error {
+		profile, err := get(ctx, cluster, node.HTTP+"/debug/pprof/"+query)
 		if err != nil {
 			return err
 		}
 		return os.WriteFile(filepath.Join(dir, node.Name+"-"+stage+".pprof"), profile, 0o600)
 	}
-	return errors.Join(take("calm", calm), take("fault", shortFault))
+	return errors.Join(take("calm", cpu(calm)), take("fault", cpu(shortFault)), take("heap", "heap?gc=1"))
 }
 
 type messageCount struct {

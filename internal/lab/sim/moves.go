@@ -71,18 +71,18 @@ func (m *model) checkDrainsArrived(l *ledger, home string) {
 		r := m.records[held.key]
 		return m.undone[site] || !r.owned || r.fence != held.fence
 	})
-	pools := l.query(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}).Stats.Pools
+	attached := l.stats().Controllers
 	for _, key := range keys {
 		r := m.records[key]
 		if _, drained := m.drained[leaseName{key, r.fence}]; !drained || homeOf(key) != home {
 			continue
 		}
-		for _, pool := range pools {
-			if room := find(pool.Rooms, func(room *wire.Stats_Pool_Room) bool { return room.Session == r.holder }); room != nil {
-				if m.w.counts.DrainsMoved++; !room.Draining {
-					m.w.fail(movesCarry, "session %d was draining when %s left, and is not in cell %d", r.holder, home, l.cell)
-				}
-			}
+		holder := find(attached, func(c *wire.Stats_Attached) bool { return c.Session == r.holder && c.Controller.Pool != "" })
+		if holder == nil {
+			continue
+		}
+		if m.w.counts.DrainsMoved++; !holder.Draining {
+			m.w.fail(movesCarry, "session %d was draining when %s left, and is not in cell %d", r.holder, home, l.cell)
 		}
 	}
 }

@@ -224,14 +224,17 @@ func (w *world) strandedWaiter() string {
 }
 
 func (l *ledger) stats() *wire.Stats {
-	return l.query(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}).Stats
+	return l.query(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Controllers: true}}}).Stats
 }
 
 func (l *ledger) neglectedOrphans() string {
-	for _, pool := range l.stats().Pools {
-		for _, room := range pool.Rooms {
-			c := l.w.controller(room.Session)
-			if pool.Orphans > 0 && c != nil && c.spec.Prefixes == nil && int(room.Capacity-room.Inherited) >= len(keys) {
+	stats := l.stats()
+	for _, pool := range stats.Pools {
+		for _, attached := range stats.Controllers {
+			if pool.Orphans == 0 || attached.Controller.Pool != pool.Name {
+				continue
+			}
+			if c := l.w.controller(attached.Session); c != nil && c.spec.Prefixes == nil && int(attached.Room) >= len(keys) {
 				return fmt.Sprintf("cell %d has orphans although %v has room", l.cell, c)
 			}
 		}

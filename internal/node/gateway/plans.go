@@ -9,7 +9,6 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/liveness/relays"
-	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -50,6 +49,11 @@ func reaches(prefix string, homes []*wire.HomeState) bool {
 func (v *surveyor) teams() map[string]map[string]*team {
 	fleet := v.config.Topology()
 	carriers := relays.Of(fleet, fleet.RegionOf(v.config.Site)).Busy()
+	region, _ := fleet.Region(fleet.RegionOf(v.config.Site))
+	places := map[string]int{}
+	for place, site := range region.Sites {
+		places[site.Name] = place
+	}
 	type listKey struct {
 		pool, site string
 		first      *string
@@ -84,7 +88,7 @@ func (v *surveyor) teams() map[string]map[string]*team {
 		t.members[session] = &standby.Member{
 			Session: session, Capacity: int(e.Capacity), Site: e.site, Relays: slices.Contains(carriers, e.site),
 			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
-			Prefixes: e.Prefixes, Promises: e.promises, Owed: owed[e.Origin],
+			Place: places[e.site], Prefixes: e.Prefixes, Promises: e.promises, Owed: owed[e.Origin],
 		}
 	}
 	return pools
@@ -99,6 +103,9 @@ func (v *surveyor) replan(cells []group.ID) {
 	}
 	pools, censuses := v.teams(), maps.Clone(v.cells)
 	v.mu.Unlock()
+	for _, cell := range cells {
+		censuses[cell] = v.place(cell, censuses[cell])
+	}
 
 	for pool, teams := range pools {
 		for _, t := range teams {
@@ -109,10 +116,7 @@ func (v *surveyor) replan(cells []group.ID) {
 				if !t.reaches(c.homes) {
 					d.Records = 0
 				}
-				// The successor's heirs may all be of another team.
-				if len(teams) > 1 {
-					d.SuccessorHeirs = 0
-				}
+				d.Mixed = len(teams) > 1
 				demands[i] = d
 			}
 			var members []standby.Member
@@ -128,22 +132,28 @@ func (v *surveyor) replan(cells []group.ID) {
 // that is being drained is taken out, so that its plan stays as it is.
 func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint64]*standby.Member) standby.Demand {
 	fleet, pool := v.config.Topology(), c.pools[name]
-	voters, _ := v.config.Caller.Table().Voters(cell)
-	leads, succeeds := placement.Succession(fleet, voters)
-	d := standby.Demand{Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords()), Planner: fleet.RegionOf(v.config.Site)}
+	d := standby.Demand{
+		Cell: cell, Region: c.leads, Voters: c.voters, Planner: fleet.RegionOf(v.config.Site),
+		Records: int(pool.GetRecords()), Largest: int(pool.GetLargest()),
+		LeftToNearer: c.at.Sub(c.providedAt[name]) < nearerFirst,
+	}
 	switch d.Planner {
-	case leads:
+	case c.leads:
 		d.Role = standby.Leads
-	case succeeds:
+	case c.succeeds:
 		d.Role = standby.Succeeds
+	}
+	for _, share := range pool.GetShares() {
+		if share.Region != c.leads {
+			d.Abroad += int(share.Held)
+		}
+		if share.Region == c.succeeds {
+			d.SuccessorRoom, d.SuccessorHeirs = int(share.Room), int(share.Heirs)
+		}
 	}
 	var rooms []int
 	for _, r := range pool.GetRooms() {
-		d.Largest = max(d.Largest, int(r.Held))
 		region := fleet.RegionOf(r.Site)
-		if region != leads {
-			d.Abroad += int(r.Held)
-		}
 		if r.Draining {
 			if time.Since(c.ledAt) < drainsLast {
 				delete(members, r.Session)
@@ -159,11 +169,8 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 		} else if region != d.Planner && free > 0 && len(pool.Waiting) > 0 {
 			d.Rivals = append(d.Rivals, standby.Offer{Region: region, Room: free, Capacity: int(r.TotalCapacity)})
 		}
-		if region == succeeds && free > 0 {
-			d.SuccessorRoom, d.SuccessorHeirs = d.SuccessorRoom+free, d.SuccessorHeirs+1
-		}
-		if member := members[r.Session]; member != nil && r.Held > 0 {
-			member.Holding, member.Inherited[cell] = append(member.Holding, cell), int(r.Inherited)
+		if member := members[r.Session]; member != nil && r.Inherited > 0 {
+			member.Inherited[cell] = int(r.Inherited)
 		}
 	}
 	// A cell that has stopped answering can use no room.

@@ -21,10 +21,12 @@ const (
 	surveyPeriod = time.Second
 	surveyWait   = 400 * time.Millisecond
 	answerWait   = 3 * surveyPeriod
-	// In a survey of more than manyCells, those that other regions lead and succeed are asked only
-	// every restPeriod, for as long as all their records have owners.
+	// Cells that other regions lead and succeed are asked in turn, for as long as all their records have
+	// owners: manyCells in each survey, or enough to reach all in restPeriod.
 	manyCells  = 16
 	restPeriod = 3 * surveyPeriod
+	// A region that has no voter of a cell gives those that do nearerFirst to replace heirs that it has lost.
+	nearerFirst = 2 * restPeriod
 	// A cell that has had no leader, or given no answer, for drainsLast may have missed the end of a drain.
 	drainsLast = restPeriod + answerWait
 	// surveyPause is the least time between two surveys, when new members keep arriving. It grows with the cells.
@@ -33,10 +35,6 @@ const (
 	enrolmentLasts = 5 * time.Second
 	// blindAfter is how long a surveyor that hears no cell goes on answering its members.
 	blindAfter = 5 * time.Second
-	// In a fleet of more sites than smallFleet, a region plans for cells that have no voter in it only
-	// while they have records without an owner. It looks for those once in farPeriod.
-	smallFleet = 640
-	farPeriod  = 5 * time.Second
 )
 
 // enrolment is a pool member as its surveyor knows it.
@@ -57,8 +55,13 @@ type census struct {
 	owed []string
 	// at is when the cell last answered, and ledAt when it last did so with a leader.
 	at, ledAt time.Time
-	// restsUntil is when the cell is next worth asking.
-	restsUntil time.Time
+	// resting says that the cell need only be asked in its turn.
+	resting bool
+	// The cell is led in one region, and then in the one that succeeds it.
+	leads, succeeds string
+	voters          []string
+	// providedAt is when the regions of its other voters last had heirs for all of each pool. It is empty if this is one of them.
+	providedAt map[string]time.Time
 }
 
 // waits reports whether a pool has records that need an heir.
@@ -80,9 +83,9 @@ type surveyor struct {
 	// heardAt is when a cell last answered, and planFrom when the members of a previous surveyor
 	// have had time to arrive.
 	heardAt, planFrom time.Time
-	// farAt is when far cells were last asked, and farNext the place of the next among them.
-	farAt   time.Time
-	farNext int
+	// lastAsked is the resting cell whose turn came last, at turnAt.
+	lastAsked group.ID
+	turnAt    time.Time
 }
 
 func newSurveyor(config Config) *surveyor {
@@ -138,10 +141,10 @@ func (v *surveyor) run(ctx context.Context) {
 		case <-again:
 		}
 		again = nil
-		if cells, far := v.scope(time.Now()); len(cells) > 0 {
+		if cells := v.scope(time.Now()); len(cells) > 0 {
 			again = time.After(surveyPeriod)
 			pause := time.After(min(surveyPause*time.Duration(1+len(cells)/manyCells), surveyPeriod))
-			v.survey(v.due(cells, far, time.Now()))
+			v.survey(v.due(cells, time.Now()))
 			v.replan(cells)
 			select {
 			case <-ctx.Done():
@@ -151,51 +154,38 @@ func (v *surveyor) run(ctx context.Context) {
 	}
 }
 
-// scope drops the members that have gone, and returns the cells that the others could stand by
-// with, and those that are too far for now.
-func (v *surveyor) scope(now time.Time) (cells, far []group.ID) {
+// scope drops the members that have gone, and returns the cells that the others could stand by with.
+func (v *surveyor) scope(now time.Time) []group.ID {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	maps.DeleteFunc(v.members, func(_ uint64, e *enrolment) bool { return now.Sub(e.seenAt) > enrolmentLasts })
 	if len(v.members) == 0 {
 		clear(v.cells)
-		return nil, nil
+		return nil
 	}
-	used, pools, origins := map[group.ID]bool{}, map[string]bool{}, map[string]bool{}
-	for _, e := range v.members {
-		used[group.ID(e.HomeCell)], pools[e.Pool], origins[e.Origin] = true, true, true
-		for _, cell := range e.Holding {
-			used[group.ID(cell)] = true
-		}
-	}
-	fleet, table := v.config.Topology(), v.config.Caller.Table()
-	here := fleet.RegionOf(v.config.Site)
-	for _, cell := range table.Cells() {
-		for name, pool := range v.cells[cell].pools {
-			used[cell] = used[cell] || pools[name] && waits(pool)
-		}
-		used[cell] = used[cell] || slices.ContainsFunc(v.cells[cell].owed, func(name string) bool { return origins[name] })
-		voters, _ := table.Voters(cell)
-		if fleet.SiteCount() <= smallFleet || used[cell] || slices.ContainsFunc(voters, func(site string) bool { return fleet.RegionOf(site) == here }) {
-			cells = append(cells, cell)
-		} else {
-			far = append(far, cell)
-		}
-	}
-	return cells, far
+	return v.config.Caller.Table().Cells()
 }
 
-// due lists the cells to ask now: those that are not resting, and the far ones whose turn it is.
-func (v *surveyor) due(cells, far []group.ID, now time.Time) []group.ID {
+// due picks, from cells in rising order, those that are not resting and those whose turn it is.
+func (v *surveyor) due(cells []group.ID, now time.Time) (due []group.ID) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	due := slices.DeleteFunc(slices.Clone(cells), func(cell group.ID) bool { return len(cells) > manyCells && now.Before(v.cells[cell].restsUntil) })
-	share := min(now.Sub(v.farAt), 2*surveyPeriod).Seconds() / farPeriod.Seconds()
-	for range int(math.Ceil(share * float64(len(far)))) {
-		v.farNext = (v.farNext + 1) % len(far)
-		due = append(due, far[v.farNext])
+	var resting []group.ID
+	for _, cell := range cells {
+		if v.cells[cell].resting {
+			resting = append(resting, cell)
+		} else {
+			due = append(due, cell)
+		}
 	}
-	v.farAt = now
+	share := now.Sub(v.turnAt).Seconds() / restPeriod.Seconds()
+	turns := max(manyCells, int(math.Ceil(min(share, 1)*float64(len(resting)))))
+	next, _ := slices.BinarySearch(resting, v.lastAsked+1)
+	for turn := range min(turns, len(resting)) {
+		v.lastAsked = resting[(next+turn)%len(resting)]
+		due = append(due, v.lastAsked)
+	}
+	v.turnAt = now
 	return due
 }
 
@@ -207,8 +197,9 @@ func (v *surveyor) survey(cells []group.ID) {
 		_, awaited := v.awaited.LoadOrStore(cell, true)
 		return awaited
 	})
+	owedRegions := v.owedRegions()
 	for _, cell := range cells {
-		stats := &wire.StatsQuery{Survey: true, Prefixes: v.prefixesFor(cell)}
+		stats := &wire.StatsQuery{Survey: true, Prefixes: v.prefixesFor(cell), OwedRegions: owedRegions}
 		query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: stats}}, Stale: true}
 		v.config.Caller.Start(query.Request(cell), time.Now().Add(answerWait), func(response route.Response, err error) {
 			defer func() {
@@ -233,6 +224,19 @@ func (v *surveyor) survey(cells []group.ID) {
 	}
 }
 
+// owedRegions lists the regions of the members to which records fail back. That is this one, unless some had to open elsewhere.
+func (v *surveyor) owedRegions() []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	fleet, regions := v.config.Topology(), map[string]bool{}
+	for _, e := range v.members {
+		if e.Origin != "" {
+			regions[fleet.RegionOf(wire.SiteOfOrigin(e.Origin))] = true
+		}
+	}
+	return slices.Collect(maps.Keys(regions))
+}
+
 // prefixesFor lists the prefixes by which a cell must tell its waiting lots apart, if it had any when last asked.
 func (v *surveyor) prefixesFor(cell group.ID) []string {
 	v.mu.Lock()
@@ -253,21 +257,52 @@ func (v *surveyor) prefixesFor(cell group.ID) []string {
 
 func (c census) waits() bool { return slices.ContainsFunc(slices.Collect(maps.Values(c.pools)), waits) }
 
+// place adds to a census where the cell's voters are now.
+func (v *surveyor) place(cell group.ID, c census) census {
+	c.voters, _ = v.config.Caller.Table().Voters(cell)
+	c.leads, c.succeeds = placement.Succession(v.config.Topology(), c.voters)
+	return c
+}
+
 func (v *surveyor) record(cell group.ID, stats *wire.Stats, led bool) {
 	fleet, now := v.config.Topology(), time.Now()
 	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes(), owed: stats.GetOwed(), at: now}
 	for _, pool := range stats.GetPools() {
 		c.pools[pool.Name] = pool
 	}
-	voters, _ := v.config.Caller.Table().Voters(cell)
-	leads, succeeds := placement.Succession(fleet, voters)
-	if here := fleet.RegionOf(v.config.Site); here != leads && here != succeeds && stats.GetOrphans() == 0 && !c.waits() {
-		c.restsUntil = now.Add(restPeriod - surveyPeriod/2)
+	c = v.place(cell, c)
+	here := fleet.RegionOf(v.config.Site)
+	c.resting = here != c.leads && here != c.succeeds && stats.GetOrphans() == 0 && !c.waits()
+	var near []string
+	for _, site := range c.voters {
+		near = append(near, fleet.RegionOf(site))
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if c.before, c.ledAt = v.cells[cell].pools, v.cells[cell].ledAt; led {
+	last := v.cells[cell]
+	if c.before, c.ledAt = last.pools, last.ledAt; led {
 		c.ledAt = now
 	}
+	if !slices.Contains(near, here) {
+		c.noteProvision(near, last)
+	}
 	v.cells[cell], v.heardAt = c, now
+}
+
+// noteProvision works out for which pools the near regions, but for the cell's own, have heirs enough.
+func (c *census) noteProvision(near []string, last census) {
+	c.providedAt = map[string]time.Time{}
+	for name, pool := range c.pools {
+		room, heirs := 0, 0
+		for _, share := range pool.Shares {
+			if share.Region != c.leads && slices.Contains(near, share.Region) {
+				room += int(share.Room)
+				heirs += int(share.Heirs)
+			}
+		}
+		c.providedAt[name] = last.providedAt[name]
+		if heirs > 0 && standby.Shortfall(int(pool.Records), room, heirs) == 0 {
+			c.providedAt[name] = c.at
+		}
+	}
 }

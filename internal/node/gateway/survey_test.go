@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,12 +14,13 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
+	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 
-func newSurveyConfig(t *testing.T, fleet *topology.Topology, site string) Config {
+func newSurveyConfig(t testing.TB, fleet *topology.Topology, site string) Config {
 	table, hub := route.NewTable(), transporttest.NewHub()
 	t.Cleanup(hub.Close)
 	for _, g := range placement.Genesis(fleet) {
@@ -28,23 +32,95 @@ func newSurveyConfig(t *testing.T, fleet *topology.Topology, site string) Config
 	return config
 }
 
-func TestAFarRegionOfALargeFleetFindsRecordsWithoutAnHeir(t *testing.T) {
-	v, now := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, smallFleet/4), "r4-s0")), time.Now()
-	v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool"}, seenAt: now}
-
-	cells, far := v.scope(now)
-	require.Contains(t, far, group.Cell(1, 1))
-	var asked []group.ID
-	for wait := time.Duration(0); wait < farPeriod; wait += surveyPeriod {
-		asked = append(asked, v.due(cells, far, now.Add(wait))...)
+// provided is the account of a cell of r0, whose heirs are in some regions.
+func provided(regions ...string) *wire.Stats {
+	pool := &wire.Stats_Pool{Name: "pool", Records: 5}
+	for _, region := range regions {
+		pool.Shares = append(pool.Shares, &wire.Stats_Pool_Share{Region: region, Room: 100, Heirs: 10})
 	}
-	require.Subset(t, asked, far)
+	return &wire.Stats{Pools: []*wire.Stats_Pool{pool}}
+}
 
-	for i, pool := range []*wire.Stats_Pool{{Name: "pool", Orphans: 1}, {Name: "other", Orphans: 1}, {Name: "pool", Records: 1}} {
-		v.record(group.Cell(1, i+1), &wire.Stats{Pools: []*wire.Stats_Pool{pool}}, true)
+func TestAFarRegionFindsRecordsWithoutAnHeir(t *testing.T) {
+	for _, sites := range []int{60, 600} {
+		v, now := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, sites), "r4-s0")), time.Now()
+		v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r4-s0", seenAt: now}
+		cells := v.scope(now)
+		for _, cell := range v.due(cells, now) {
+			v.record(cell, &wire.Stats{}, true)
+		}
+		var asked []group.ID
+		for wait := surveyPeriod; wait <= restPeriod; wait += surveyPeriod {
+			due := v.due(cells, now.Add(wait))
+			require.LessOrEqual(t, len(due), len(cells)*3/4+manyCells)
+			asked = append(asked, due...)
+		}
+		require.Subset(t, asked, cells)
+
+		lot := []*wire.Stats_Lots{{Size: 1, Count: 1}}
+		v.record(group.Cell(1, 1), provided("r1", "r2"), true)
+		v.record(group.Cell(1, 1), &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool", Orphans: 1, Waiting: lot}}}, true)
+		v.record(group.Cell(1, 2), &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "other", Orphans: 1, Waiting: lot}}}, true)
+		v.record(group.Cell(1, 3), provided("r1", "r2"), true)
+		v.replan(cells)
+		require.Equal(t, standby.Plan{group.Cell(1, 1): 10}, v.members[1].plan)
 	}
-	wider, _ := v.scope(now)
-	require.ElementsMatch(t, append(cells, group.Cell(1, 1)), wider)
+}
+
+func TestAFarRegionLetsNearerOnesReplaceLostHeirsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, cell := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
+		v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r4-s0"}
+		standsBy := func(stats *wire.Stats) bool {
+			v.record(cell, stats, true)
+			v.replan(v.config.Caller.Table().Cells())
+			return v.members[1].plan[cell] > 0
+		}
+		require.True(t, standsBy(provided("r0")), "no nearer region has ever had an heir")
+		require.False(t, standsBy(provided("r0", "r1", "r2")))
+		require.False(t, standsBy(provided("r0")))
+		time.Sleep(nearerFirst)
+		require.True(t, standsBy(provided("r0")))
+	})
+}
+
+// BenchmarkSurveyor plans for a region whose sites have ten controllers each, in five pools.
+func BenchmarkSurveyor(b *testing.B) {
+	for _, sites := range []int{60, 600, 2000} {
+		b.Run(fmt.Sprint(5*sites, " sites"), func(b *testing.B) {
+			fleet := topologytest.Reference(5, sites)
+			fleet.Settings.SitesPerCell = 5
+			v := newSurveyor(newSurveyConfig(b, fleet, "r1-s0"))
+			for _, cell := range placement.Genesis(fleet) {
+				leads, succeeds := placement.Succession(fleet, cell.Voters)
+				stats := new(wire.Stats)
+				for pool := range 5 {
+					stats.Pools = append(stats.Pools, &wire.Stats_Pool{Name: fmt.Sprint(pool), Records: 6667, Largest: 667, Shares: []*wire.Stats_Pool_Share{
+						{Region: leads, Held: 6667, Room: 9000, Heirs: 10}, {Region: succeeds, Room: 30000, Heirs: 10},
+					}})
+					for _, site := range slices.Repeat(cell.Homes, 2) {
+						member := &wire.PoolMember{Pool: fmt.Sprint(pool), Capacity: 6670, HomeCell: uint64(cell.ID)}
+						if leads == "r1" {
+							v.members[rand.Uint64()] = &enrolment{PoolMember: member, site: site}
+						}
+					}
+				}
+				v.record(cell.ID, stats, true)
+			}
+			cells := v.config.Caller.Table().Cells()
+			v.replan(cells)
+			for b.Loop() {
+				v.replan(cells)
+			}
+			links := map[string]bool{}
+			for _, e := range v.members {
+				for cell := range e.plan {
+					links[e.site+cell.String()] = true
+				}
+			}
+			b.ReportMetric(float64(len(links))/float64(sites), "cells/site")
+		})
+	}
 }
 
 func TestADeadCellsLastWordOfADrainKeepsNobodyOutOfThePlans(t *testing.T) {
