@@ -5052,6 +5052,8 @@ type SavedCell struct {
 	PassedOver uint64 `protobuf:"varint,19,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// The sessions' leases have been held against their prefixes as whole homes and key spaces.
 	WholePrefixes bool `protobuf:"varint,20,opt,name=whole_prefixes,json=wholePrefixes,proto3" json:"whole_prefixes,omitempty"`
+	// How many sessions the cell takes, if its records have raised that.
+	Places        uint32 `protobuf:"varint,27,opt,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5196,6 +5198,13 @@ func (x *SavedCell) GetWholePrefixes() bool {
 		return x.WholePrefixes
 	}
 	return false
+}
+
+func (x *SavedCell) GetPlaces() uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return 0
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -6422,7 +6431,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\atouched\x18< \x01(\x04R\atouched\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xac\x04\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc4\x04\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -6442,7 +6451,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"dutyOrders\x12\x1f\n" +
 	"\vpassed_over\x18\x13 \x01(\x04R\n" +
 	"passedOver\x12%\n" +
-	"\x0ewhole_prefixes\x18\x14 \x01(\bR\rwholePrefixes\"Z\n" +
+	"\x0ewhole_prefixes\x18\x14 \x01(\bR\rwholePrefixes\x12\x16\n" +
+	"\x06places\x18\x1b \x01(\rR\x06places\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/btree"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -140,6 +141,9 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		return nil, &wire.Result{Code: wire.Code_TOO_OLD}
 	case fresh:
 		c = s.admit(id, controller, operation.Identity)
+		if places := s.allPlaces(); places > limits.CellPlaces {
+			s.saved.Places = uint32(places)
+		}
 	case c.Identity != operation.Identity:
 		return nil, failure(wire.Code_INVALID, "the session belongs to another identity")
 	case !s.legacy() && operation.Renewal >= c.Renewal && !slices.Equal(c.Controller.Prefixes, controller.Prefixes):
@@ -156,8 +160,17 @@ func (s *State) hasPlace(identity string) bool {
 	if !s.current() {
 		return len(s.sessions) < limits.CellSessions
 	}
-	free := limits.CellPlaces - len(s.sessions) - 1
+	free := s.allPlaces() - len(s.sessions) - 1
 	return free >= 0 && s.places[identity] < max(2*free, 1)
+}
+
+// allPlaces is how many sessions the cell takes. Handoffs can give each record an owner of its own, so it is one
+// for each record. It never falls, or an identity that deleted its records would leave no place for the others.
+func (s *State) allPlaces() int {
+	if s.format < replica.Format060 {
+		return limits.CellPlaces
+	}
+	return max(limits.CellPlaces, int(s.saved.Places), min(len(s.records), limits.MostCellPlaces))
 }
 
 // offer attaches a session, and sets how much it may inherit.

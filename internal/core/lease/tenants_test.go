@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,26 @@ func TestEveryIdentityFindsAPlaceInACell(t *testing.T) {
 	require.Greater(t, fill("second"), limits.CellSessions/4)
 	require.Positive(t, fill("third"))
 	require.Less(t, len(c.sessions), limits.CellPlaces)
+}
+
+func TestACellTakesASessionForEachRecord(t *testing.T) {
+	const records = 2 * limits.CellPlaces
+	c, fences := newCell(t), map[string]uint64{}
+	for i := range records {
+		key := fmt.Sprint("h/", i)
+		fences[key] = c.take(1, key)
+	}
+	for session := uint64(2); c.do(standBy(session, 0)).Code == wire.Code_OK; {
+		session++
+	}
+	require.Len(t, c.sessions, records*2/3)
+
+	for key, fence := range fences {
+		c.ok(write(&wire.Mutation{Key: key, Fence: fence, Delete: true}))
+	}
+	c.restart()
+	c.expect(wire.Code_FULL, standBy(1<<40, 0))
+	newcomer := standBy(1<<40, 0)
+	newcomer.Identity = "newcomer"
+	c.ok(newcomer)
 }

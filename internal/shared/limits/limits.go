@@ -22,8 +22,9 @@ const (
 	SessionNotices = 1024                 // Of ended leases and waits, that a cell keeps for any session.
 	BundleRecords  = 1024                 // Records of one home with the same bundle label.
 	CellSessions   = 8192                 // Sessions of one identity attached to one cell.
-	CellPlaces     = CellSessions * 3 / 2 // Those of all identities.
-	ListRecords    = 1000                 // Records in one page of a list.
+	CellPlaces     = CellSessions * 3 / 2 // Those of all identities. Both grow in a cell with more records than that.
+	MostCellPlaces = 8 * CellPlaces
+	ListRecords    = 1000 // Records in one page of a list.
 	MinimumTTL     = 500 * time.Millisecond
 	DefaultTTL     = 1700 * time.Millisecond
 	MaximumTTL     = 10 * time.Second
