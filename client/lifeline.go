@@ -46,10 +46,6 @@ type lifeline struct {
 	leases map[*Lease]struct{}
 	// queued holds the claims whose places in a queue last as long as the leases do.
 	queued map[*claim]struct{}
-	// unsaved says that a node has called the cell blocked while a write waited, and that none has been dealt with since.
-	unsaved bool
-	// tooLateAt is when that ended while the leases were in doubt, unless a write has done better since.
-	tooLateAt time.Time
 }
 
 func newLifeline(s *Session) *lifeline {

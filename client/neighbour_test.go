@@ -104,87 +104,9 @@ func TestOneBlockedCellCountsAgainstNoOtherWhileTheSessionMoves(t *testing.T) {
 			s.holds(s.moved() == moved, "moved is %v", s.moved())
 			s.b.locked(func() {
 				said := s.b.lastRenewal
-				s.holds(said.Slow == moved && slices.Equal(said.BlockedCells, []uint64{1}), "the session said %v", said)
+				s.holds(!said.Stalled && slices.Equal(said.BlockedCells, []uint64{1}) != moved, "the session said %v", said)
 			})
 		}
-	})
-}
-
-func TestAMoveProvesNoWayUntilAWriteIsDealtWith(t *testing.T) {
-	for name, outcome := range map[string]func(request){
-		"saved":   func(r request) { r.succeed(4) },
-		"refused": func(r request) { r.fail(kestrelv1.Failure_VERSION_MISMATCH) },
-	} {
-		play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
-			lease := s.inherit()
-			putAsync(lease, "unanswered")
-			s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
-			s.b.locked(func() { s.b.readable = true })
-			time.Sleep(10 * time.Second)
-			s.holds(s.moved(), "the session has not moved")
-			s.b.locked(func() { s.holds(s.b.lastRenewal.Slow, "with its write unsaved the session said %v", s.b.lastRenewal) })
-
-			first := s.b.next()
-			putAsync(lease, "the next")
-			outcome(first)
-			time.Sleep(time.Second)
-			s.b.locked(func() { s.holds(!s.b.lastRenewal.Slow, "%s, and still slow", name) })
-		})
-	}
-}
-
-func TestAWriteThatIsSavedInDoubtEarnsTheNextNoFreshStart(t *testing.T) {
-	for _, c := range []struct {
-		doubt, slow bool
-		pause       time.Duration
-	}{{true, true, time.Second}, {false, false, time.Second}, {true, false, 4 * time.Second}} {
-		playAlone(t, func(s *scene) {
-			lease := s.inherit()
-			saysSlow := func() (slow bool) {
-				time.Sleep(time.Second)
-				s.a.locked(func() { slow = s.a.lastRenewal.Slow })
-				return slow
-			}
-			putAsync(lease, "late")
-			s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
-			if c.doubt {
-				s.a.confirm()
-			}
-			time.Sleep(3 * time.Second)
-			s.a.locked(func() { s.a.blocked, s.a.blockedCells = false, nil })
-			s.holds(saysSlow(), "%+v: not slow with its write unsaved", c)
-			s.a.next().succeed(4)
-			s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10})
-			time.Sleep(c.pause)
-			s.a.locked(func() { s.holds(!s.a.lastRenewal.Slow, "%+v: slow with no write to make", c) })
-
-			putAsync(lease, "the next")
-			s.holds(saysSlow() == c.slow, "%+v: slow is %v while the next write waits", c, !c.slow)
-			s.a.next().succeed(5)
-			putAsync(lease, "the third")
-			s.holds(!saysSlow(), "%+v: slow after a write in time", c)
-		})
-	}
-}
-
-func TestPromptWritesInDoubtAreNotCalledSlow(t *testing.T) {
-	playAlone(t, func(s *scene) {
-		lease := s.inherit()
-		putAsync(lease, "late")
-		s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
-		s.a.confirm()
-		time.Sleep(4 * time.Second)
-		s.a.locked(func() { s.a.blocked, s.a.blockedCells = false, nil })
-		for version := range uint64(4) {
-			waiting := s.a.next()
-			putAsync(lease, "the next")
-			time.Sleep(500 * time.Millisecond)
-			s.a.locked(func() {
-				s.holds(s.a.lastRenewal.Slow == (version < 2), "slow is %v after %d saved writes", s.a.lastRenewal.Slow, version)
-			})
-			waiting.succeed(4 + version)
-		}
-		s.is(lease.Err(), client.ErrDoubt)
 	})
 }
 

@@ -247,7 +247,7 @@ func (s *Session) answered(from *link, result *kestrelv1.OperationResult, now ti
 	if o == nil {
 		return
 	}
-	if noteOutcome(o, verdict, now); result.Failure == nil {
+	if result.Failure == nil {
 		s.end(o, verdict, result, nil)
 	} else {
 		s.end(o, verdict, nil, failureError(result.Failure))

@@ -29,12 +29,9 @@ search() {
 check() { echo "$*" >>"$work/queue"; }
 
 # The long searches come first, and take up to 3 GB each.
-check expiry 0 N=3 RESTARTING=1
 check recovery 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1
 check recovery 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0
 check recovery 0 N=3 TERMS=3 STANDS=6 ROLLED=0 WIPED=1 REBOOTS=0 PARKED=1 RESEATED=1
-
-for broken in 1 2 3 4; do check expiry $broken N=3 RESTARTING=1; done
 
 check recovery 0 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
 check recovery 0 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
@@ -63,10 +60,6 @@ check recovery 15 N=5 TERMS=3 STANDS=12 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1
 for broken in 0 16 17 18; do check recovery $broken N=3 TERMS=3 STANDS=3 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEATED=1 ABSENT=4; done
 check recovery 0 N=4 TERMS=3 STANDS=3 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEATED=1 ABSENT=8
 for broken in 0 16; do check recovery $broken N=5 TERMS=3 STANDS=7 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEATED=1 ABSENT=24; done
-check voters 0 N=5 FIRST=7 SECOND=13 THIRD=25
-check voters 0 N=5 FIRST=7 SECOND=31 THIRD=28
-for broken in 1 3; do check voters $broken N=5 FIRST=7 SECOND=13 THIRD=25; done
-check voters 2 N=5 FIRST=7 SECOND=31 THIRD=28
 
 check permit 0
 for broken in 1 2 3 4 5 6; do check permit $broken; done

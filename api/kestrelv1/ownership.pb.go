@@ -716,9 +716,9 @@ type RenewRequest struct {
 	// The session's requests or events do not cross, although its renewals do. These then keep its
 	// leases only for a moment, since an owner that can get no write through counts as cut off.
 	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The session's writes get through only too late: its own node says so, or it has just left a blocked one with requests unanswered.
+	// Ignored.
 	Slow bool `protobuf:"varint,21,opt,name=slow,proto3" json:"slow,omitempty"`
-	// If any are named, `slow` and the lack of `node_works` hold only for these cells: the `blocked_cells` of
+	// If any are named, the lack of `node_works` holds only for these cells: the `blocked_cells` of
 	// the node that they speak of. Name none once that has been silent for a few seconds.
 	BlockedCells []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`
 	// With no sequence, in Renew: renews nothing, and is only sent back, up to 16 KiB. It shows a stalled client whether large packets cross.
@@ -808,9 +808,9 @@ func (x *RenewRequest) GetEcho() []byte {
 
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node can get no write through to one of the session's cells.
+	// For 3 s the node has got no write through to one of the session's cells, or no events from it. Another may do better.
 	Blocked bool `protobuf:"varint,20,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	// With blocked: that cell does answer, only too late.
+	// Never set.
 	OnlySlow bool `protobuf:"varint,22,opt,name=only_slow,json=onlySlow,proto3" json:"only_slow,omitempty"`
 	// With blocked: which cells.
 	BlockedCells []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`

@@ -175,7 +175,7 @@ func (o *round) stopBystanders() {
 	o.stopNodes(choose(o.run, []string{"kill", "pause"}), o.idlers(share)...)
 }
 
-// splitBystanders parts collectors from their relays, while both still hear the sites that renew.
+// splitBystanders parts half of the idle sites from the rest of them, while all still hear the sites that renew.
 func (o *round) splitBystanders() {
 	half := o.idlers(0.5)
 	o.sever(o.cutManner(), half, o.idlers(1))

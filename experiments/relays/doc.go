@@ -41,6 +41,10 @@
 // that very content and restores exactly the items that were meant, or treats the message as lost.
 // The guarantees therefore need nothing of either side's memory, which a restart may empty.
 //
+// # Models
+//
+// expiry.pml and voters.pml model it. models/check.sh of release 0.5.0 has their sizes and broken variants.
+//
 // # What is saved
 //
 // Nothing. A voter that restarts has forgotten its reports, so it acknowledges a session only in a round

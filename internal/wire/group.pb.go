@@ -691,8 +691,6 @@ type Request struct {
 	Patient bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
 	// Makes a ping as large as the frames that are late.
 	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
-	// Asks for a ping's answer to fill a packet, as the grants do that are late.
-	PadAnswer bool `protobuf:"varint,18,opt,name=pad_answer,json=padAnswer,proto3" json:"pad_answer,omitempty"`
 	// With a ping: an operator says that the replica's disk is the one that it last wrote.
 	Vouch         bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -848,13 +846,6 @@ func (x *Request) GetPadding() []byte {
 	return nil
 }
 
-func (x *Request) GetPadAnswer() bool {
-	if x != nil {
-		return x.PadAnswer
-	}
-	return false
-}
-
 func (x *Request) GetVouch() bool {
 	if x != nil {
 		return x.Vouch
@@ -888,14 +879,8 @@ type Reply struct {
 	Window   uint64 `protobuf:"varint,16,opt,name=window,proto3" json:"window,omitempty"`
 	// In a push: the query that continues after it. The last push has none.
 	Next []byte `protobuf:"bytes,17,opt,name=next,proto3" json:"next,omitempty"`
-	// See Request.pad_answer.
-	Padding []byte `protobuf:"bytes,18,opt,name=padding,proto3" json:"padding,omitempty"`
 	// Nobody may learn of this reply until so long after it was sent.
 	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
-	// From a leader: how long ago it last knew that it could commit.
-	StalledMs uint32 `protobuf:"varint,41,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
-	// From a leader: every majority of the voters has a slow disk, so whatever it has taken is answered late.
-	DisksSlow bool `protobuf:"varint,42,opt,name=disks_slow,json=disksSlow,proto3" json:"disks_slow,omitempty"`
 	// The replica or its leader is short of processor time, so asking again or elsewhere would only add to that.
 	Starved       bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1051,32 +1036,11 @@ func (x *Reply) GetNext() []byte {
 	return nil
 }
 
-func (x *Reply) GetPadding() []byte {
-	if x != nil {
-		return x.Padding
-	}
-	return nil
-}
-
 func (x *Reply) GetHoldUs() uint64 {
 	if x != nil {
 		return x.HoldUs
 	}
 	return 0
-}
-
-func (x *Reply) GetStalledMs() uint32 {
-	if x != nil {
-		return x.StalledMs
-	}
-	return 0
-}
-
-func (x *Reply) GetDisksSlow() bool {
-	if x != nil {
-		return x.DisksSlow
-	}
-	return false
 }
 
 func (x *Reply) GetStarved() bool {
@@ -3272,7 +3236,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xac\x04\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x8d\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -3291,10 +3255,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
-	"\apadding\x18\x11 \x01(\fR\apadding\x12\x1d\n" +
-	"\n" +
-	"pad_answer\x18\x12 \x01(\bR\tpadAnswer\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\"\xc1\x05\n" +
+	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\"\xe9\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3313,13 +3275,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05taken\x18\x0e \x01(\x04R\x05taken\x12\x1a\n" +
 	"\banswered\x18\x0f \x01(\x04R\banswered\x12\x16\n" +
 	"\x06window\x18\x10 \x01(\x04R\x06window\x12\x12\n" +
-	"\x04next\x18\x11 \x01(\fR\x04next\x12\x18\n" +
-	"\apadding\x18\x12 \x01(\fR\apadding\x12\x17\n" +
-	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x1d\n" +
-	"\n" +
-	"stalled_ms\x18) \x01(\rR\tstalledMs\x12\x1d\n" +
-	"\n" +
-	"disks_slow\x18* \x01(\bR\tdisksSlow\x12\x18\n" +
+	"\x04next\x18\x11 \x01(\fR\x04next\x12\x17\n" +
+	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x18\n" +
 	"\astarved\x18F \x01(\bR\astarved\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +

@@ -31,7 +31,7 @@ func surveyOf(fleet *topology.Topology, prefixes ...string) *survey {
 		for _, site := range placed.Voters {
 			peer := &wire.ReplicaStatus_Peer{Site: site, Voter: true, Standing: !down(site), SilentMs: 9000}
 			if status.Peers = append(status.Peers, peer); !down(site) {
-				peer.SilentMs, status.Leader, echoes[site] = 0, site, &wire.Echo{Status: status, Bbr: true}
+				peer.SilentMs, status.Leader, echoes[site] = 0, site, &wire.Echo{Status: status, Bbr: site != "r2-s4"}
 			}
 		}
 		status.Leading = probe.Slack(status) >= 0

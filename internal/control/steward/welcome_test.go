@@ -10,7 +10,6 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -24,12 +23,16 @@ func TestASiteGetsNoRoleUntilItAnswers(t *testing.T) {
 		f.stop(site.Name)
 	}
 	f.commit(group.Region(1), change)
-	relays := func() []string { return placement.RolesOf(f.atlas.Topology(f.base), "r0").Relays }
+	// Sponsors are drawn from these.
+	started := func() []string {
+		region, _ := f.atlas.Topology(f.base).Region("r0")
+		return region.StartedNames()
+	}
 	f.run(time.Minute)
-	require.Equal(t, []string{"r0-s3", "r0-s2"}, relays())
+	require.Equal(t, []string{"r0-s0", "r0-s1", "r0-s2", "r0-s3"}, started())
 	delete(f.downSince, "r0-s5")
 	f.run(3 * passPeriod)
-	require.Equal(t, []string{"r0-s5", "r0-s3"}, relays())
+	require.Equal(t, []string{"r0-s0", "r0-s1", "r0-s2", "r0-s3", "r0-s5"}, started())
 }
 
 func TestAGroupThatCannotGrowIsStillRepaired(t *testing.T) {

@@ -227,7 +227,6 @@ func TestNoSiteOfALargeRegionHasTwoHeavyRoles(t *testing.T) {
 		}
 		for _, region := range fleet.Regions {
 			roles := placement.RolesOf(fleet, region.Name)
-			require.Equal(t, sites >= 100, len(roles.Collectors) > 0)
 			for _, site := range roles.All() {
 				require.Zero(t, duties[site], "%s of %d sites", site, sites)
 				duties[site]++

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/config/topology"
-	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/search/groups"
 )
 
@@ -12,20 +11,17 @@ import (
 // site is up and search is lightly loaded. In a region of 20 sites or more, with search's default
 // settings, no site has two.
 type Roles struct {
-	// Relays pass renewals to voters. In a large region they get them from Collectors.
-	Relays, Collectors []string
 	// SearchMembers hold the hosts of gossip groups or carry batches to them, and SearchRelays carry queries to other regions.
 	SearchMembers, SearchRelays []string
 }
 
 // RolesOf derives a region's roles from the topology, as every node does.
 func RolesOf(fleet *topology.Topology, region string) Roles {
-	renewals := relays.Of(fleet, region)
 	members, searchRelays := groups.Servers(fleet, region)
-	return Roles{renewals.Relays(), renewals.Collectors(), members, searchRelays}
+	return Roles{members, searchRelays}
 }
 
 // All lists the sites of every role.
 func (r Roles) All() []string {
-	return slices.Concat(r.Relays, r.Collectors, r.SearchMembers, r.SearchRelays)
+	return slices.Concat(r.SearchMembers, r.SearchRelays)
 }

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -43,7 +42,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 			r.vouch()
 		}
 		reply := r.newReply(c, wire.Reply_OK, nil)
-		reply.Status, reply.Padding = r.Status(), stream.AnswerPadding(request)
+		reply.Status = r.Status()
 		r.Network.Reply(from, c.path, reply)
 	case request.Snapshot != nil && request.Stale && r.hasState():
 		c.path = PathBulk
@@ -107,9 +106,7 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 		Leader: r.named(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
 		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.ownDelay() > 0,
 	}
-	if r.noteHold(reply); r.role == raft.StateLeader {
-		reply.StalledMs, reply.DisksSlow = uint32(r.stalledFor().Milliseconds()), r.steering.diskDelay > 0
-	}
+	r.noteHold(reply)
 	r.streams.Describe(reply, r.credit())
 	if c.membersIndex < r.membership.Index {
 		reply.Voters = r.membership.voterSites

@@ -127,8 +127,6 @@ type Member struct {
 	Place int
 	// Prefixes are those of the keys that it may hold, or empty for all.
 	Prefixes []string
-	// Relays says that the site carries the renewals of others.
-	Relays bool
 	// Home is the cell of the member's site, with which it always stands by, or zero.
 	Home      group.ID
 	Inherited map[group.ID]int
@@ -223,7 +221,7 @@ func unburdened(open []*seat, cells []Demand) []*seat {
 			voters[site] = true
 		}
 	}
-	idle := slices.DeleteFunc(slices.Clone(open), func(s *seat) bool { return s.Relays || voters[s.Site] })
+	idle := slices.DeleteFunc(slices.Clone(open), func(s *seat) bool { return voters[s.Site] })
 	if len(idle) < max(fewHeirs, len(open)/2) || freeRoom(idle) < usualCells*need {
 		return open
 	}

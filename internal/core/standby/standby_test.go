@@ -165,7 +165,7 @@ func TestHeirsKeepOffTheSitesThatCarryTheBurst(t *testing.T) {
 	for capacity, wantBusyHeirs := range map[int]bool{6500: false, 650: true} {
 		members, demands := reference(200, capacity)
 		for i := range members {
-			members[i].Site, members[i].Relays = strconv.Itoa(i), i >= 198
+			members[i].Site = strconv.Itoa(i)
 		}
 		lost := demands[20:40]
 		for i := range lost {
@@ -174,7 +174,7 @@ func TestHeirsKeepOffTheSitesThatCarryTheBurst(t *testing.T) {
 		follow(t, members, demands)
 		for i, m := range members {
 			cells := len(slices.DeleteFunc(slices.Clone(lost), func(d Demand) bool { return m.Current[d.Cell] == 0 }))
-			if busy := i < 40 || m.Relays; busy && !wantBusyHeirs {
+			if i < 40 && !wantBusyHeirs {
 				require.Zero(t, cells, "member %d", i)
 			} else {
 				require.Equal(t, 1, cells, "member %d", i)

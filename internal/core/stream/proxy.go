@@ -74,6 +74,5 @@ func Refusal(envelope *wire.Envelope, outcome wire.Reply_Outcome) *wire.Reply {
 	request := envelope.Request
 	return &wire.Reply{
 		Id: request.Id, Group: envelope.Group, Outcome: outcome, Origin: request.Origin, Sequence: request.Sequence, Progress: request.Progress,
-		Padding: AnswerPadding(request),
 	}
 }

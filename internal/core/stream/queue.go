@@ -174,20 +174,6 @@ func (q *queue) peek() *Operation {
 	return q.turns.Front().turns.Front().waiting.Front()
 }
 
-// fronts visits the first operation of each class and flow.
-func (q *queue) fronts(visit func(*Operation)) {
-	for i := range q.urgent {
-		if q.urgent[i].Len() > 0 {
-			visit(q.urgent[i].Front())
-		}
-	}
-	for p := range q.turns.Iter() {
-		for f := range p.turns.Iter() {
-			visit(f.waiting.Front())
-		}
-	}
-}
-
 // pop takes out the operation that peek returned. It weighs on its flow until it is released.
 func (q *queue) pop(op *Operation) {
 	f, p := op.flow, op.flow.party

@@ -70,13 +70,14 @@ func (v *voter) way() string { return cmp.Or(v.via, v.door) }
 
 // groupState is the caller's view of one group, and what waits for it.
 type groupState struct {
-	service
-	held   deque.Deque[heldReply]
-	id     group.ID
-	known  Members
-	voters []*voter // Nearest first.
-	leader string
-	term   uint64
+	arrears
+	traffic traffic
+	held    deque.Deque[heldReply]
+	id      group.ID
+	known   Members
+	voters  []*voter // Nearest first.
+	leader  string
+	term    uint64
 	// applied is a log index that a replica with a leader reported at ledAt.
 	applied uint64
 	ledAt   time.Time
@@ -155,9 +156,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	}
 	// Terms fall when a group is restored from a backup, so an old high one is not held to.
 	if reply.Leader != "" && (reply.Term >= g.term || !g.fresh(now)) {
-		if news = reply.Term != g.term || reply.Leader != g.leader; news {
-			g.newLeaderAt = now
-		}
+		news = reply.Term != g.term || reply.Leader != g.leader
 		if reply.Leader == site || !g.fresh(now) || reply.Applied > g.applied {
 			g.applied = reply.Applied
 		}

@@ -12,11 +12,11 @@ import (
 
 // Rough costs in percent of a core, with the packets, as measured on the small fleet. Only their proportions matter.
 const (
-	siteCost, searchCost, renewalsCost = 2, 5, 12
+	siteCost, searchCost = 2, 5
 	// These are for each site's worth of records: its own, or those of a cell.
 	ownerCost, leaderCost, followerCost = 4, 3, 0.8
 	// After the loss of a region, its cells' new leaders, the followers that send the values and the
-	// last voters take a burst. The other sites share the heirs' part, and relays and collectors have twice the work.
+	// last voters take a burst. The other sites share the heirs' part.
 	successorCost, senderCost, survivorCost, heirCost = 10, 8, 3, 6
 	// Voters of one group that shared a machine would replicate over no network.
 	sameGroupCost = 100
@@ -59,16 +59,12 @@ func worths(fleet *topology.Topology) map[string]float64 {
 }
 
 func burdens(fleet *topology.Topology) map[string]burden {
-	worth, calm, roles, bySite := worths(fleet), map[string]float64{}, map[string]float64{}, map[string]burden{}
+	worth, calm, bySite := worths(fleet), map[string]float64{}, map[string]burden{}
 	for site, share := range worth {
 		calm[site], bySite[site] = siteCost+ownerCost*share, burden{}
 	}
 	for _, region := range fleet.Regions {
-		of := placement.RolesOf(fleet, region.Name)
-		for _, site := range slices.Concat(of.Relays, of.Collectors) {
-			roles[site] += renewalsCost
-		}
-		for _, site := range slices.Concat(of.SearchMembers, of.SearchRelays) {
+		for _, site := range placement.RolesOf(fleet, region.Name).All() {
 			calm[site] += searchCost
 		}
 	}
@@ -95,9 +91,9 @@ func burdens(fleet *topology.Topology) map[string]burden {
 		}
 	}
 	for site, b := range bySite {
-		b["calm"] = calm[site] + roles[site]
+		b["calm"] = calm[site]
 		for loss := range losses[fleet.RegionOf(site)] {
-			b[loss] = b["calm"] + cmp.Or(b[loss]+roles[site], heirCost)
+			b[loss] = b["calm"] + cmp.Or(b[loss], heirCost)
 		}
 	}
 	return bySite

@@ -6,7 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/permit"
 )
 
 // RoleUsage is what the nodes of one role used in the calm. Each figure is the largest of any.
@@ -36,9 +37,7 @@ func (l *layout) roles() map[string]string {
 		give("follower", cell.Voters...)
 	}
 	for _, region := range l.topology.Regions {
-		renewals := relays.Of(l.topology, region.Name)
-		give("relay", renewals.Relays()...)
-		give("collector", renewals.Collectors()...)
+		give("sponsor", l.sponsors(region.Name)...)
 	}
 	for _, parent := range l.parents {
 		give("parent", parent.Voters...)
@@ -47,6 +46,21 @@ func (l *layout) roles() map[string]string {
 		give("other", site.Name)
 	}
 	return roles
+}
+
+// sponsors lists a region's sites that sponsor some site's sessions in its home cell.
+func (l *layout) sponsors(region string) (sites []string) {
+	geography := permit.Layout{Topology: func() *topology.Topology { return l.topology }}
+	for _, cell := range l.cells {
+		if !slices.ContainsFunc(cell.Voters, func(voter string) bool { return l.topology.RegionOf(voter) == region }) {
+			continue
+		}
+		for _, home := range cell.Homes {
+			sites = append(sites, geography.Candidates(home, permit.Post{Region: region})[0])
+		}
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
 }
 
 func (u *Usage) addRoles(l *layout, nodes map[string]nodeUsage) {

@@ -9,7 +9,7 @@ import (
 // With round trips of queuedRoundTrip no answer is in time for queuedTTL, and the voters still keep their leaders.
 const queuedRoundTrip, queuedTTL = time.Second, 1200 * time.Millisecond
 
-// queueEverywhere makes every session late although no voter is, as a full machine does to relays. A delay stands for
+// queueEverywhere makes every session late although no voter is, as a full machine does. A delay stands for
 // their queues, since it is the same on any machine. It grows by steps, so that nothing falls silent.
 func (d *Drill) queueEverywhere() {
 	const steps = 10

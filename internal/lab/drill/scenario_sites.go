@@ -3,11 +3,9 @@ package drill
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/lab/check"
 )
@@ -46,15 +44,14 @@ var siteScenarios = []Scenario{
 		},
 	},
 	{
-		Name:    "relays-die",
-		Summary: "A relay of renewals crashes, with a collector if there are any, and then their partners do: nothing may move",
+		Name:    "sponsors-die",
+		Summary: "One region's sponsors crash, and then those of the next: nothing may move",
 		Tune:    func(o *Options) { o.Sites, o.Workload.SpareNode = []int{6}, true },
 		Demand:  noWriteFails,
 		Play: func(d *Drill) {
-			roles := relays.Of(d.topology, d.regionName(0))
-			for lane := range min(2, len(roles.Ring)) {
-				victims := d.numbers(slices.Compact([]string{roles.Ring[lane], roles.ForSite(d.fleet[0].Name)[lane]})...)
-				fault := d.begin(check.Fault{Name: fmt.Sprintf("lane %d of r0's renewals crashes", lane+1)})
+			for region := range 2 {
+				victims := d.numbers(d.sponsors(d.regionName(region))...)
+				fault := d.begin(check.Fault{Name: "the sponsors in " + d.regionName(region) + " crash"})
 				d.killNodes(victims)
 				fault.last(shortFault)
 				d.startNodes(victims)

@@ -36,7 +36,7 @@ type Usage struct {
 	IdleNodes      int     `json:"idle_nodes"`
 	IdleResidentMB float64 `json:"idle_node_resident_mb"`
 	IdleCPUPercent float64 `json:"idle_node_cpu_percent"`
-	// Renewals are what all nodes send to renew sessions: relayed, direct and acknowledging.
+	// Renewals are what all nodes send to renew sessions: to sponsors, and from them.
 	RenewalsPerSecond     float64 `json:"renewal_messages_per_s"`
 	RenewalBytesPerSecond float64 `json:"renewal_bytes_per_s"`
 	// Datagrams between regions are renewals, their acknowledgements and the voters' heartbeats.

@@ -340,9 +340,12 @@ func TestHostsThatRetireAsSoonAsTheyAreFoundAtTheirStandInAreNotAwaited(t *testi
 }
 
 func TestANodeWithANewDiskIsFlaggedUntilItReachesItsCell(t *testing.T) {
-	s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 7)})
-	members := s.Sites[0].kestrel().Layout().Own.Groups[0].Usual()
-	others := slices.DeleteFunc(slices.Clone(s.Sites), func(site *Site) bool { return slices.Contains(members, site.Name) })
+	fleet := topologytest.Reference(1, 7)
+	fleet.Search.Groups, fleet.Search.Members = 1, 2
+	s := New(Config{Seed: 1, Fleet: fleet})
+	// Two stand-ins are cut off together, so that the group still has a member on their side.
+	team := s.Sites[0].kestrel().Layout().Own.Groups[0]
+	others := slices.DeleteFunc(slices.Clone(s.Sites), func(site *Site) bool { return !slices.Contains(team.Candidates[team.Size:], site.Name) })
 	home, request := others[0], &kestrelv1.SearchRequest{Sites: []string{others[0].Name}}
 	r := s.newRack("host", 5, home)
 	s.Run(10 * time.Second)

@@ -10,7 +10,7 @@ const (
 	KindGroup     Kind = 1 // For one replica on the node.
 	KindReply     Kind = 2 // A replica's answer to a request.
 	KindProxy     Kind = 3 // A request or answer that goes round a broken link.
-	KindRenewal   Kind = 4 // For the node's renewer or relay.
+	KindRenewal   Kind = 4 // For the node's holder of permits, or its sponsor.
 	KindDirectory Kind = 5
 	KindSearch    Kind = 6
 	KindStandby   Kind = 7

@@ -8,7 +8,6 @@ import (
 	"unsafe"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -48,7 +47,6 @@ func reaches(prefix string, homes []*wire.HomeState) bool {
 // teams sorts the members by pool and by team.
 func (v *surveyor) teams() map[string]map[string]*team {
 	fleet := v.config.Topology()
-	carriers := relays.Of(fleet, fleet.RegionOf(v.config.Site)).Busy()
 	region, _ := fleet.Region(fleet.RegionOf(v.config.Site))
 	places := map[string]int{}
 	for place, site := range region.Sites {
@@ -86,7 +84,7 @@ func (v *surveyor) teams() map[string]map[string]*team {
 			}
 		}
 		t.members[session] = &standby.Member{
-			Session: session, Capacity: int(e.Capacity), Site: e.site, Relays: slices.Contains(carriers, e.site),
+			Session: session, Capacity: int(e.Capacity), Site: e.site,
 			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
 			Place: places[e.site], Prefixes: e.Prefixes, Promises: e.promises, Owed: owed[e.Origin],
 		}

@@ -16,8 +16,6 @@ import (
 const (
 	// answerLeavesIn is how long an answer is given to leave the node before a renewal stands for it.
 	answerLeavesIn = limits.RenewalPeriod / 4
-	// withdrawalMargin is added to the TTL for clocks' drift, and for voters that have yet to apply a withdrawal.
-	withdrawalMargin = 2 * time.Second
 )
 
 // answer is the grant of an unnumbered acquire, on its way to the caller.
@@ -75,7 +73,7 @@ func (s *session) cancelWithdrawn(l *link, result *wire.Result) {
 			continue
 		}
 		s.withdrawn[name] = true
-		time.AfterFunc(permit.Longest+withdrawalMargin, func() {
+		time.AfterFunc(permit.Longest, func() {
 			s.mu.Lock()
 			defer s.unlock()
 			if delete(s.withdrawn, name); !s.closed {

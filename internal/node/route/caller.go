@@ -134,25 +134,3 @@ func (c *Caller) Sighting(id group.ID) Sighting {
 
 // Leader is the site that last was said to lead a group, or empty.
 func (c *Caller) Leader(id group.ID) string { return c.Sighting(id).Leader }
-
-// Way is how the way to a group's leader fares.
-type Way = stream.Way
-
-// Ways describes the ways to some groups.
-func (c *Caller) Ways(ids []group.ID) []Way {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.core.SetTime(time.Now())
-	ways := make([]Way, len(ids))
-	for i, id := range ids {
-		ways[i] = c.core.Way(id)
-	}
-	return ways
-}
-
-// Probe takes one step towards hearing from a group's leader, whoever that is by now, and never
-// blocks. Repeat it until its way's ServedAt moves.
-func (c *Caller) Probe(id group.ID) { c.soon(func() { c.core.Probe(id) }) }
-
-// ProbeFully is Probe with an answer that fills a packet. Repeat it until its way is no longer Deaf.
-func (c *Caller) ProbeFully(id group.ID) { c.soon(func() { c.core.ProbeFully(id) }) }

@@ -72,8 +72,8 @@ type fleet struct {
 	window     int
 	// stalled has frames taken and never answered.
 	stalled bool
-	// starved and disksSlow are said in every reply.
-	starved, disksSlow bool
+	// starved is said in every reply.
+	starved bool
 	// delay is how late the old leader's replies leave, and late holds them in order.
 	delay time.Duration
 	late  []func()
@@ -141,7 +141,6 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 	f.applied++
 	request, reply := envelope.Request, stream.Refusal(envelope, wire.Reply_OK)
 	reply.Leader, reply.Term, reply.Applied, reply.Starved = f.leader, f.term, f.applied, f.starved
-	reply.DisksSlow = f.disksSlow
 	switch {
 	case request.Subscribe:
 		if f.subscribed = append(f.subscribed, subscriber{request, site}); site == f.silent || request.Query == nil {

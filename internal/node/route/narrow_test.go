@@ -48,35 +48,17 @@ func (f *fleet) moveFor(duration time.Duration, rate int64) {
 	}
 }
 
-func TestAFrameWhoseBytesMoveIsNeitherSentAgainNorHeldAgainstItsWay(t *testing.T) {
+func TestAFrameWhoseBytesMoveIsNotSentAgain(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		require.NoError(t, f.write(1).err)
 		j := &jam{}
 		f.hub.Drop(j.holds)
 		done := f.startLarge()
 		f.moveFor(7*time.Second, 100<<10)
-		require.True(t, f.Ways([]group.ID{cell})[0].Flows)
 		f.change(func() { require.Len(t, f.seen, 1, "it went another way too") })
 
 		j.release(f)
 		require.NoError(t, (<-done).err)
-		way := f.Ways([]group.ID{cell})[0]
-		require.False(t, way.Relapsed)
-		require.Zero(t, way.Unsaved)
-	})
-}
-
-func TestAWayStillFlowsBetweenItsFirstWordAndTheResult(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		require.NoError(t, f.write(1).err)
-		j := &jam{}
-		f.hub.Drop(j.holds)
-		f.startLarge()
-		f.moveFor(5*time.Second, 1<<20)
-		f.change(func() { f.stalled = true })
-		j.release(f)
-		time.Sleep(100 * time.Millisecond)
-		require.True(t, f.Ways([]group.ID{cell})[0].Flows)
 	})
 }
 

@@ -53,9 +53,7 @@ func (p ports) RoundTrip(site string) time.Duration {
 func (p ports) Neighbours() (sites []string) {
 	fleet := p.config.Topology()
 	region, _ := fleet.Region(fleet.RegionOf(p.config.Site))
-	// In a small region the very last sites relay renewals, and are busy enough.
-	end := max(min(len(region.Sites), proxySites), len(region.Sites)-proxySites)
-	for _, site := range region.Sites[max(0, end-proxySites):end] {
+	for _, site := range region.Sites[max(0, len(region.Sites)-proxySites):] {
 		sites = append(sites, site.Name)
 	}
 	return sites

@@ -8,10 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/route"
 )
 
 // hole drops large messages on their way to the leader, from the sites that are behind it.
@@ -82,23 +80,6 @@ func TestAStreamThatIsStuckAtAProxyReturnsToTheDirectWay(t *testing.T) {
 	}
 }
 
-// The leader is heard again after a lapse, while a write that was sent before it still waits.
-func TestAWordFromTheLeaderIsNoSavedWrite(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		require.NoError(t, f.write(1).err)
-		f.hub.Drop(func(transporttest.Message) bool { return true })
-		done := f.startLarge()
-		time.Sleep(2 * time.Second)
-		f.hub.Drop(func(m transporttest.Message) bool { return len(m.Payload) > 4<<10 })
-		time.Sleep(3 * time.Second)
-		require.Equal(t, 5*time.Second, f.Ways([]group.ID{cell})[0].Unsaved)
-
-		f.hub.Drop(func(transporttest.Message) bool { return false })
-		require.NoError(t, (<-done).err)
-		require.Zero(t, f.Ways([]group.ID{cell})[0].Unsaved)
-	})
-}
-
 func TestAReadLeavesARegionWhoseVotersCannotReachTheLeader(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		f.query = func(site string) bool { return site == "r2-s0" }
@@ -109,50 +90,6 @@ func TestAReadLeavesARegionWhoseVotersCannotReachTheLeader(t *testing.T) {
 			require.NoError(t, err)
 			require.Less(t, time.Since(began), 6*time.Second)
 		}
-	})
-}
-
-// The leader answers every inquiry and saves nothing, and each write is soon given up for a new one.
-func TestWritesThatComeAnewDoNotHideAFruitlessWay(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		require.NoError(t, f.write(1).err)
-		f.change(func() { f.stalled = true })
-		for range 5 {
-			op, done := write(0, 0, nil)
-			op.Deadline = time.Now().Add(time.Second)
-			f.Submit(op)
-			require.Error(t, (<-done).err)
-		}
-		way := f.Ways([]group.ID{cell})[0]
-		require.Less(t, max(way.Unanswered, way.Unsaved), 2*time.Second)
-		require.GreaterOrEqual(t, way.Fruitless, 5*time.Second)
-
-		f.change(func() { f.stalled = false })
-		require.NoError(t, f.write(1).err)
-		require.Zero(t, f.Ways([]group.ID{cell})[0].Fruitless)
-	})
-}
-
-func TestAWriteThatWaitsForSlowDisksIsNoFaultOfTheWay(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		way := func() route.Way { return f.Ways([]group.ID{cell})[0] }
-		require.NoError(t, f.write(1).err)
-		f.change(func() { f.stalled, f.disksSlow = true, true })
-		f.hub.Drop(func(m transporttest.Message) bool { return len(m.Payload) > 4<<10 })
-		done := f.startLarge()
-		time.Sleep(7 * time.Second)
-		require.Equal(t, 7*time.Second, way().Fruitless, "the leader answers, and lacks the write")
-		require.Zero(t, way().SavingAt)
-
-		f.hub.Drop(func(transporttest.Message) bool { return false })
-		time.Sleep(2 * time.Second)
-		require.Less(t, max(way().Fruitless, way().Unanswered, way().Unsaved, time.Since(way().SavingAt)), time.Second)
-		require.False(t, way().Relapsed)
-
-		f.hub.Drop(func(transporttest.Message) bool { return true })
-		time.Sleep(4 * time.Second)
-		require.GreaterOrEqual(t, way().Fruitless, 4*time.Second, "the leader is no longer heard")
-		require.Error(t, (<-done).err)
 	})
 }
 
@@ -185,32 +122,6 @@ func TestAStarvedGroupIsSentLess(t *testing.T) {
 		})
 	}
 	require.Less(t, 2*sent[true], sent[false])
-}
-
-func TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		relapsed := func() bool { return f.Ways([]group.ID{cell})[0].Relapsed }
-		// save reports whether the way has relapsed by the end of a write that takes so long.
-		save := func(takes time.Duration) bool {
-			f.hub.Drop(func(m transporttest.Message) bool { return len(m.Payload) > 4<<10 })
-			done := f.startLarge()
-			time.Sleep(takes)
-			before := relapsed()
-			f.hub.Drop(func(transporttest.Message) bool { return false })
-			require.NoError(t, (<-done).err)
-			return before
-		}
-		require.NoError(t, f.write(1).err)
-		for range 2 {
-			require.False(t, save(4*time.Second), "slow writes that their owner sees saved")
-		}
-		require.True(t, !save(8*time.Second) && relapsed())
-		require.NoError(t, f.write(1).err)
-		require.False(t, relapsed(), "a way that has healed")
-		require.True(t, !save(8*time.Second) && save(4*time.Second) && relapsed())
-		time.Sleep(3 * time.Second)
-		require.False(t, relapsed(), "an owner that has stopped writing")
-	})
 }
 
 // The nearest voter has heard the leader, and can carry nothing to it.

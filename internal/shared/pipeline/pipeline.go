@@ -58,9 +58,6 @@ func Urgent(home string) string { return home + "/" }
 // Uncertain reports whether an attempt that had no definite answer may apply.
 func (o *Operation[T]) Uncertain() bool { return o.uncertain }
 
-// SubmittedAt is the time that Submit was given.
-func (o *Operation[T]) SubmittedAt() time.Time { return o.submittedAt }
-
 // Ended reports whether End has been called for the operation.
 func (o *Operation[T]) Ended() bool { return o.ended }
 

@@ -8,13 +8,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/kestrel/internal/config/topology"
-	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/rendezvous"
 	"example.com/kestrel/internal/core/search/query"
 )
-
-// In a region of roomyRegion sites, those that carry renewals are the last choice for any role.
-const roomyRegion = 7
 
 // groupSteps are the numbers of sites from which a shard has one more group, unless the topology
 // says how many. Each group costs its members, and a message in every query that it can match.
@@ -33,9 +29,6 @@ type Shard struct {
 	Grid   uint64
 	// Porters take the sites' batches, and hand each group its part.
 	Porters Team
-
-	// renewing has the region's sites that carry renewals.
-	renewing []string
 }
 
 // Position returns a site's place in the shard.
@@ -59,10 +52,6 @@ func divide(fleet *topology.Topology, region string) []*Shard {
 	found, _ := fleet.Region(region)
 	config, attributes := fleet.Search.WithDefaults(), attributesOf(fleet)
 	names := rendezvous.Ranked("shard", found.SiteNames())
-	var renewing []string
-	if len(names) >= roomyRegion {
-		renewing = relays.Of(fleet, region).Busy()
-	}
 	shards := make([]*Shard, (len(names)+config.SitesPerShard-1)/config.SitesPerShard)
 	for i := range shards {
 		sites := names[i*len(names)/len(shards) : (i+1)*len(names)/len(shards)]
@@ -70,7 +59,7 @@ func divide(fleet *topology.Topology, region string) []*Shard {
 		steps, _ := slices.BinarySearch(groupSteps, len(sites)+1)
 		s := &Shard{
 			Region: region, Index: i, Sites: sites, Roster: xxhash.Sum64String(strings.Join(sites, " ")),
-			Groups: cut(attributes, cmp.Or(config.Groups, steps)), renewing: renewing,
+			Groups: cut(attributes, cmp.Or(config.Groups, steps)),
 		}
 		var grid []string
 		for _, group := range s.Groups {

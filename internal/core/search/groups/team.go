@@ -22,8 +22,6 @@ const (
 	maxRelays     = 12
 	// keptMembers of each far group have a relay's connections held open: the one in use and its stand-in.
 	keptMembers = 2
-
-	renewalDuty = MaxMembers + 1
 )
 
 // Team is the nodes for one role.
@@ -47,9 +45,8 @@ func (s *Shard) teams() (teams []*Team) {
 // staff gives the teams their candidates. No node is in two for as long as there are others, and
 // the usual places are filled first.
 func (s *Shard) staff(members int) {
-	free := slices.DeleteFunc(slices.Clone(s.Sites), func(site string) bool { return slices.Contains(s.renewing, site) })
 	for _, group := range s.Groups {
-		group.Size = min(members, max(len(free)/len(s.Groups), leastMembers))
+		group.Size = min(members, max(len(s.Sites)/len(s.Groups), leastMembers))
 	}
 	s.Porters.Size = min((len(s.Sites)+sitesPerPorter-1)/sitesPerPorter, MaxMembers)
 
@@ -65,7 +62,7 @@ func (s *Shard) staff(members int) {
 			}
 		}
 	}
-	for i, site := range rendezvous.Fill(seats, free) {
+	for i, site := range rendezvous.Fill(seats, slices.Clone(s.Sites)) {
 		takers[i].Candidates = append(takers[i].Candidates, site)
 	}
 	duty := duties([]*Shard{s})
@@ -92,9 +89,6 @@ func duties(shards []*Shard) map[string]int {
 			for rank, name := range team.Candidates {
 				duty[name] = max(duty[name], MaxMembers-max(rank+1-team.Size, 0))
 			}
-		}
-		for _, name := range shard.renewing {
-			duty[name] = renewalDuty
 		}
 	}
 	return duty
