@@ -102,7 +102,9 @@ func (l *Lease) releaseRecalled() {
 
 // finishing reports whether the controller is still dealing with the lease's recall. That may outlast
 // the lease: it can delete this record, or try to, and then write to the mates.
-func (l *Lease) finishing() bool { return l.recalled && (l.working || l.recallUnseen) }
+func (l *Lease) finishing() bool {
+	return l.recalled && (l.working || l.recallUnseen || l.lingering > 0)
+}
 
 func (l *Lease) enterBundle() {
 	if s := l.session; l.bundle != "" {

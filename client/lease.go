@@ -45,6 +45,8 @@ type Lease struct {
 	recallDue bool
 	// working is whether Work runs, and worked whether it has started since the last interruption.
 	working, worked bool
+	// lingering counts the calls of Linger that are not done.
+	lingering int32
 	// workFrom, once Work is due, is the sequence of the first write that it does not wait for.
 	workFrom uint64
 	ctx      *leaseContext

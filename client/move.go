@@ -20,7 +20,7 @@ func (s *Session) move(from *link, moveTo []string) *link {
 	s.unlock()
 	defer cancel()
 	go func() {
-		for sleep.For(ctx, limits.RenewalPeriod) {
+		for sleep.For(ctx, limits.RenewalPeriod) && s.awaitPulse(ctx) {
 			s.mu.Lock()
 			request := s.renewal(s.renewals.next(), true)
 			s.unlock()

@@ -56,6 +56,9 @@ type Controller struct {
 	// Notify, if set, is called with each event in order, from one goroutine. A slow call delays
 	// later events and nothing else. A recalled lease is released once its event has been handled.
 	Notify func(Event)
+	// Pulse, if set, is called before each renewal, which waits for it. It must return when its context ends. A session
+	// that acts for another program waits here for a sign of that one's life, and so fares as if it were paused with it.
+	Pulse func(context.Context)
 }
 
 // Event is a change to one lease.

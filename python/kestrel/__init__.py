@@ -1,7 +1,22 @@
-"""A client for Kestrel's HTTP/JSON API that needs only the standard library."""
+"""Kestrel's clients, which need only the standard library.
+
+This package talks to one node's HTTP port. A controller that must fail over uses kestrel.sidecar.
+"""
 
 from .client import Answer, Change, Client, Host, Record, space_key
-from .errors import Denied, Error, Exists, Fenced, Held, Invalid, NotFound, Refused, Unknown, VersionMismatch
+from .errors import (
+    Compacted,
+    Denied,
+    Error,
+    Exists,
+    Fenced,
+    Held,
+    Invalid,
+    NotFound,
+    Refused,
+    Unknown,
+    VersionMismatch,
+)
 from .identity import Identity
 from .lease import Lease
 from .session import Session
@@ -10,6 +25,7 @@ __all__ = [
     "Answer",
     "Change",
     "Client",
+    "Compacted",
     "Denied",
     "Error",
     "Exists",

@@ -46,6 +46,10 @@ class Denied(Refused):
     """The certificate does not allow the request."""
 
 
+class Compacted(Refused):
+    """A watch starts before the oldest change that the cell has kept."""
+
+
 # Each of the API's failure reasons has a gRPC status code of its own, but for EXISTS.
 _BY_CODE: dict[int, type[Error]] = {
     3: Invalid,
@@ -55,7 +59,7 @@ _BY_CODE: dict[int, type[Error]] = {
     8: Refused,
     9: Fenced,
     10: VersionMismatch,
-    11: Refused,
+    11: Compacted,
     16: Refused,
 }
 

@@ -1,0 +1,368 @@
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+// beliefs is what a program has been told of its leases. It keeps the package's first guarantee.
+//
+// The library's events come late, so they only say where to look. What is told is always a lease's present state.
+type beliefs struct {
+	out *outbox
+
+	// mu is held from reading a lease's state until the message is in the outbox.
+	mu      sync.Mutex
+	leases  map[leaseName]*belief
+	bundles map[bundleName]*bundle
+	// finishing keeps each recalled lease's bundle from being released, even if the lease has ended. It is nil once the program is gone.
+	finishing map[leaseName]func()
+	clock     reading
+	// deadline is the last one sent, and latest the highest under which any lease was believed.
+	deadline, latest time.Time
+	// closing has every lease recalled.
+	closing bool
+}
+
+// belief is one lease as the program knows it.
+type belief struct {
+	lease  *client.Lease
+	bundle *bundle
+	// told is the last event, with Resumed for a grant that is not in doubt.
+	told client.EventKind
+	// leaving counts the program's unanswered releases and deletes, during which it does not believe.
+	leaving int
+	// noticed says that the library's Granted has come, which would otherwise introduce an ended lease again.
+	noticed bool
+}
+
+type bundleName struct{ home, label string }
+
+// bundle holds the leases that a handoff takes together. A lease without a label has one to itself.
+type bundle struct {
+	name     bundleName
+	members  []*belief
+	handoffs int
+}
+
+func (b *belief) ended() bool { return b.told == client.Lost || b.told == client.Released }
+
+// undecided says that the lease may look released and yet resume.
+func (b *belief) undecided() bool { return b.leaving > 0 || b.bundle.handoffs > 0 }
+
+func newBeliefs(out *outbox, clock reading) *beliefs {
+	return &beliefs{out: out, clock: clock, leases: map[leaseName]*belief{}, bundles: map[bundleName]*bundle{}, finishing: map[leaseName]func(){}}
+}
+
+// notice is the session's Notify.
+func (t *beliefs) notice(event client.Event) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if event.Kind == client.Granted {
+		t.introduce(event.Lease)
+	}
+	b := t.leases[nameOf(event.Lease)]
+	if b == nil {
+		return
+	}
+	b.noticed = true
+	if event.Kind == client.Recalled {
+		// A lease in doubt shows its recall in no other way.
+		t.tell(b, client.Recalled)
+	}
+	t.review(b)
+}
+
+// introduce tells the program of a lease and its mates in one message, unless it knows of the lease.
+func (t *beliefs) introduce(lease *client.Lease) {
+	if t.leases[nameOf(lease)] != nil {
+		return
+	}
+	var added []*belief
+	var grants []grant
+	for _, mate := range lease.Mates() {
+		if t.leases[nameOf(mate)] != nil {
+			continue
+		}
+		b := t.add(mate)
+		if state, deadline := t.stateOf(mate); state == client.Resumed {
+			t.cover(deadline)
+			b.told = state
+		}
+		added = append(added, b)
+		grants = append(grants, grantOf(mate, b.told == client.Doubt))
+	}
+	t.out.send(object{"event": client.Granted, "leases": grants})
+	for _, b := range added {
+		t.review(b)
+	}
+}
+
+func (t *beliefs) add(lease *client.Lease) *belief {
+	name := bundleName{limits.HomeOf(lease.Key()), lease.Bundle()}
+	b := &belief{lease: lease, bundle: t.bundles[name], told: client.Doubt}
+	if b.bundle == nil {
+		b.bundle = &bundle{name: name}
+	}
+	if name.label != "" {
+		t.bundles[name] = b.bundle
+	}
+	b.bundle.members = append(b.bundle.members, b)
+	t.leases[nameOf(lease)] = b
+	return b
+}
+
+func (t *beliefs) forget(b *belief) {
+	delete(t.leases, nameOf(b.lease))
+	b.bundle.members = slices.DeleteFunc(b.bundle.members, func(member *belief) bool { return member == b })
+	if len(b.bundle.members) == 0 && t.bundles[b.bundle.name] == b.bundle {
+		delete(t.bundles, b.bundle.name)
+	}
+}
+
+// stateOf returns the event that leads to a lease's present state. With Resumed, the deadline is the lease's.
+func (t *beliefs) stateOf(lease *client.Lease) (client.EventKind, time.Time) {
+	deadline := lease.Deadline()
+	switch err := lease.Err(); {
+	case errors.Is(err, client.ErrLost):
+		return client.Lost, deadline
+	case errors.Is(err, client.ErrReleased):
+		return client.Released, deadline
+	case errors.Is(err, client.ErrRecalled), t.closing:
+		return client.Recalled, deadline
+	case err != nil, lags(deadline, t.deadline):
+		return client.Doubt, deadline
+	}
+	return client.Resumed, deadline
+}
+
+// lags reports whether a deadline is about to pass while another is later. Say one cell's leases end in 40 ms and another's
+// in 1.5 s. The first are put in doubt now, and the deadline is raised. If all end in 40 ms, all get their full time.
+func lags(deadline, other time.Time) bool {
+	return deadline.Before(other) && time.Until(deadline) < earlyDoubt
+}
+
+// review tells the program whatever has become of a lease.
+func (t *beliefs) review(b *belief) {
+	if b.undecided() {
+		return
+	}
+	state, deadline := t.stateOf(b.lease)
+	if state == client.Resumed {
+		t.cover(deadline)
+	}
+	t.tell(b, state)
+	if b.ended() && b.noticed {
+		t.forget(b)
+	}
+}
+
+func (t *beliefs) reviewAll() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, b := range t.leases {
+		t.review(b)
+	}
+}
+
+// tell sends an event, unless it says nothing new. Only an end follows a recall.
+func (t *beliefs) tell(b *belief, kind client.EventKind) {
+	switch {
+	case kind == b.told, b.ended():
+		return
+	case kind == client.Recalled && t.finishing != nil:
+		t.finishing[nameOf(b.lease)] = b.lease.Linger()
+	case b.told == client.Recalled && (kind == client.Doubt || kind == client.Resumed):
+		return
+	}
+	b.told = kind
+	t.out.send(leaseEvent{kind, nameOf(b.lease)})
+}
+
+// cover makes the deadline safe for a lease that the program is about to believe in.
+func (t *beliefs) cover(deadline time.Time) {
+	if t.deadline.IsZero() || deadline.Before(t.deadline) {
+		t.setDeadline(deadline)
+	}
+}
+
+func (t *beliefs) setDeadline(deadline time.Time) {
+	if deadline.After(t.latest) {
+		t.latest = deadline
+	}
+	if !deadline.Equal(t.deadline) {
+		t.deadline = deadline
+		t.sendDeadline()
+	}
+}
+
+// sendDeadline sends zero while no lease is believed.
+func (t *beliefs) sendDeadline() {
+	var untilUs int64
+	if !t.deadline.IsZero() {
+		untilUs = t.clock.at(t.deadline)
+	}
+	t.out.send(object{"event": "deadline", "until_us": untilUs})
+}
+
+// observe takes a new reading of the program's clock, and answers it.
+func (t *beliefs) observe(clock reading) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.clock = clock
+	t.sendDeadline()
+}
+
+func (t *beliefs) keepDeadline(ctx context.Context) {
+	for pause := scanPeriod; sleep.For(ctx, pause); {
+		pause = scanPeriod
+		if first := t.scan(); !first.IsZero() && time.Until(first) < 2*scanPeriod {
+			pause = hurriedPeriod
+		}
+	}
+}
+
+// scan sets the deadline to the first of those of the leases that stay believed, and returns it.
+func (t *beliefs) scan() (first time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var last time.Time
+	for _, b := range t.leases {
+		if deadline := b.lease.Deadline(); deadline.After(last) {
+			last = deadline
+		}
+	}
+	for _, b := range t.leases {
+		if b.undecided() {
+			continue
+		}
+		// The library has no event for the end of a doubt that was early.
+		if b.told == client.Doubt {
+			t.review(b)
+		}
+		if b.told != client.Resumed {
+			continue
+		}
+		switch deadline := b.lease.Deadline(); {
+		case deadline.IsZero():
+			t.review(b)
+		case lags(deadline, last):
+			t.tell(b, client.Doubt)
+		case first.IsZero() || deadline.Before(first):
+			first = deadline
+		}
+	}
+	t.setDeadline(first)
+	return first
+}
+
+// acquired returns the result of an acquire, once the program has been told of its leases.
+func (t *beliefs) acquired(leases ...*client.Lease) []grant {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var grants []grant
+	for _, lease := range leases {
+		// One that has ended may have been told of and forgotten.
+		if !lease.Deadline().IsZero() {
+			t.introduce(lease)
+		}
+		b := t.leases[nameOf(lease)]
+		grants = append(grants, grantOf(lease, b == nil || b.told != client.Resumed))
+	}
+	return grants
+}
+
+func (t *beliefs) find(name leaseName) (*belief, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if b := t.leases[name]; b != nil && !b.ended() {
+		return b, nil
+	}
+	return nil, fmt.Errorf("%w: the session has no lease of %q under fence %d", client.ErrFenced, name.Key, name.Fence)
+}
+
+// leave holds back the news of a lease during a release or delete. settle tells it, and must come before the answer.
+func (t *beliefs) leave(b *belief) (settle func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	b.leaving++
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		b.leaving--
+		t.review(b)
+	}
+}
+
+// handOff is leave for a whole bundle, with the leases that join it meanwhile.
+func (t *beliefs) handOff(whole *bundle) (settle func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	whole.handoffs++
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		whole.handoffs--
+		for _, b := range slices.Clone(whole.members) {
+			t.review(b)
+		}
+	}
+}
+
+// finished lets the library release a recalled lease.
+func (t *beliefs) finished(name leaseName) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if done := t.finishing[name]; done != nil {
+		delete(t.finishing, name)
+		done()
+	}
+}
+
+// recallAll recalls every lease, and any that is yet to come. So no later deadline is ever sent.
+func (t *beliefs) recallAll() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closing = true
+	for _, b := range t.leases {
+		t.tell(b, client.Recalled)
+	}
+}
+
+// leaveToClose ends a lease for the program alone, if the session is closing.
+func (t *beliefs) leaveToClose(b *belief) (closing bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closing {
+		t.tell(b, client.Released)
+	}
+	return t.closing
+}
+
+// timeLeft is for how long, after recallAll, the program may yet believe in a lease.
+func (t *beliefs) timeLeft() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.finishing) == 0 {
+		return 0
+	}
+	return max(time.Until(t.latest), 0)
+}
+
+// giveUp stops waiting for a program that is gone.
+func (t *beliefs) giveUp() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, done := range t.finishing {
+		done()
+	}
+	t.finishing = nil
+}

@@ -1,0 +1,174 @@
+package sidecar
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/client"
+)
+
+// connection is one socket of a program, with at most one session.
+type connection struct {
+	*Server
+	socket  net.Conn
+	out     *outbox
+	greeted time.Time
+	// life ends when no more requests can come.
+	life    context.Context
+	session atomic.Pointer[session]
+
+	mu sync.Mutex
+	// running can cancel each unanswered call but the puts.
+	running map[uint64]context.CancelFunc
+	calls   sync.WaitGroup
+}
+
+func (s *Server) serve(serving context.Context, socket net.Conn) {
+	life, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	c := &connection{Server: s, socket: socket, out: newOutbox(), greeted: time.Now(), life: life, running: map[uint64]context.CancelFunc{}}
+	c.out.send(object{"event": "hello", "protocol": protocol, "timeout_ms": s.Timeout.Milliseconds()})
+	var reader, writer sync.WaitGroup
+	writer.Go(func() { c.out.writeTo(socket) })
+	reader.Go(func() {
+		c.read()
+		hangUp()
+	})
+
+	select {
+	case <-life.Done():
+	case <-serving.Done():
+		if session := c.session.Load(); session != nil {
+			// After an error the records pass on when they expire.
+			_ = session.close(context.Background())
+		}
+	}
+	hangUp()
+	_ = socket.SetReadDeadline(time.Now())
+	_ = socket.SetWriteDeadline(time.Now().Add(farewellTime))
+	reader.Wait()
+	var ending sync.WaitGroup
+	if session := c.session.Load(); session != nil {
+		ending.Go(session.abandon)
+	}
+	c.calls.Wait()
+	c.out.close()
+	writer.Wait()
+	socket.Close()
+	ending.Wait()
+}
+
+func (c *connection) read() {
+	lines := bufio.NewScanner(c.socket)
+	lines.Buffer(make([]byte, 16<<10), requestBytes)
+	for lines.Scan() {
+		r, err := parse(lines.Bytes())
+		if err == nil {
+			err = c.begin(r)
+		}
+		if err != nil {
+			c.out.send(answerOf(r.ID, nil, err))
+		}
+		c.out.awaitBelow(mostUnreadBytes)
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		c.out.send(answerOf(0, nil, invalidf("a request is over the limit of %d bytes", requestBytes)))
+	}
+}
+
+// begin starts a call. Once there is a session it never waits, since signs of life come the same way.
+func (c *connection) begin(r *request) error {
+	s := c.session.Load()
+	switch r.Call {
+	case "open":
+		return c.open(r)
+	case "cancel":
+		c.cancel(r.ID)
+		return nil
+	}
+	if call := clientCalls[r.Call]; call != nil {
+		return c.start(r, func(ctx context.Context) (any, error) { return call(c, ctx, r) })
+	}
+	call, step := sessionCalls[r.Call], sessionSteps[r.Call]
+	switch {
+	case call == nil && step == nil:
+		return invalidf("there is no call %q", r.Call)
+	case s == nil:
+		return fmt.Errorf("%w: %q needs a session: call \"open\" first", client.ErrRefused, r.Call)
+	case step != nil:
+		return step(s, r)
+	}
+	return c.start(r, func(ctx context.Context) (any, error) { return call(s, ctx, r) })
+}
+
+func (c *connection) start(r *request, call func(context.Context) (any, error)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[r.ID] != nil {
+		return invalidf("call %d is still running", r.ID)
+	}
+	if len(c.running) >= mostCalls {
+		return fmt.Errorf("%w: the connection has %d calls unanswered", client.ErrRefused, mostCalls)
+	}
+	ctx, cancel := c.bound(r)
+	c.running[r.ID] = cancel
+	c.calls.Go(func() {
+		defer cancel()
+		result, err := call(ctx)
+		c.mu.Lock()
+		delete(c.running, r.ID)
+		c.mu.Unlock()
+		c.out.send(answerOf(r.ID, result, err))
+	})
+	return nil
+}
+
+func (c *connection) bound(r *request) (context.Context, context.CancelFunc) {
+	if r.TimeoutMs == 0 {
+		return context.WithCancel(c.life)
+	}
+	return context.WithTimeout(c.life, milliseconds(r.TimeoutMs))
+}
+
+func (c *connection) cancel(id uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.running[id]; cancel != nil {
+		cancel()
+	}
+}
+
+func (c *connection) open(r *request) error {
+	if c.session.Load() != nil {
+		return invalidf("a connection has one session")
+	}
+	if r.ClockUs <= 0 {
+		return errNoClock
+	}
+	ctx, cancel := c.bound(r)
+	defer cancel()
+	s := &session{beliefs: newBeliefs(c.out, r.reading()), pulse: newPulse(), connected: c.life}
+	opened, err := c.Client.Open(ctx, client.Controller{
+		Name: r.Name, TTL: milliseconds(r.TTLMs), Pool: r.Pool, Capacity: r.Capacity, Failback: r.Failback, Declines: r.Declines,
+		Notify: s.beliefs.notice, Pulse: s.pulse.await,
+	})
+	if err != nil {
+		return err
+	}
+	s.Session = opened
+	s.program = watchProcess(c.socket, r.PID)
+	s.log = c.Log.With("controller", r.Name+"@"+opened.Site())
+	s.log.Info("session opened", "process_watched", s.program != nil)
+	c.session.Store(s)
+	c.out.send(answerOf(r.ID, object{"site": opened.Site()}, nil))
+	c.calls.Go(func() { s.beliefs.keepDeadline(c.life) })
+	return nil
+}
+
+var errNoClock = invalidf("clock_us must be a positive reading of the program's clock")

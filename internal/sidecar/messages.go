@@ -1,0 +1,192 @@
+package sidecar
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"example.com/kestrel/client"
+)
+
+// protocol changes only if a program that follows the manual would break.
+const protocol = 1
+
+// leaseName is how both sides name a lease.
+type leaseName struct {
+	Key   string       `json:"key"`
+	Fence client.Fence `json:"fence"`
+}
+
+func nameOf(lease *client.Lease) leaseName { return leaseName{lease.Key(), lease.Fence()} }
+
+type mutation struct {
+	leaseName
+	Value     []byte  `json:"value"`
+	IfVersion *uint64 `json:"if_version"`
+}
+
+func (m *mutation) options() []client.WriteOption {
+	if m.IfVersion == nil {
+		return nil
+	}
+	return []client.WriteOption{client.IfVersion(*m.IfVersion)}
+}
+
+// request has the fields of all calls.
+type request struct {
+	ID        uint64 `json:"id"`
+	Call      string `json:"call"`
+	TimeoutMs uint32 `json:"timeout_ms"`
+	ClockUs   int64  `json:"clock_us"`
+	Read      uint64 `json:"read"`
+
+	Name     string `json:"name"`
+	TTLMs    uint32 `json:"ttl_ms"`
+	Pool     string `json:"pool"`
+	Capacity int    `json:"capacity"`
+	Failback bool   `json:"failback"`
+	Declines bool   `json:"declines"`
+	PID      int    `json:"pid"`
+
+	mutation
+	Mutations []struct {
+		mutation
+		Delete bool `json:"delete"`
+	} `json:"mutations"`
+	Wait     bool              `json:"wait"`
+	IfExists bool              `json:"if_exists"`
+	Bundle   string            `json:"bundle"`
+	Records  map[string][]byte `json:"records"`
+	To       string            `json:"to"`
+
+	Prefix string  `json:"prefix"`
+	Owner  string  `json:"owner"`
+	Values bool    `json:"values"`
+	After  *uint64 `json:"after"`
+
+	Query query        `json:"query"`
+	Hosts []hostReport `json:"hosts"`
+	AgeMs uint32       `json:"age_ms"`
+
+	received time.Time
+}
+
+// parse returns a request even with an error, with its ID if that could be read.
+func parse(line []byte) (*request, error) {
+	r := &request{received: time.Now()}
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(r); err != nil {
+		return r, invalidf("%v", err)
+	}
+	if len(bytes.TrimSpace(line[decoder.InputOffset():])) > 0 {
+		return r, invalidf("a line holds one request")
+	}
+	if !utf8.Valid(line) {
+		return r, invalidf("the request is not UTF-8")
+	}
+	return r, nil
+}
+
+// reading ties the program's clock to the sidecar's.
+type reading struct {
+	clockUs  int64
+	received time.Time
+}
+
+func (r *request) reading() reading { return reading{r.ClockUs, r.received} }
+
+// at is a lower bound on the program's clock at a moment. Say the program reads 7.0 s, and is paused for 3 s before
+// it sends that. A deadline 1.5 s after the arrival becomes 8.5 s, where 11.5 s would be true: delay only shortens it.
+func (r reading) at(moment time.Time) (clockUs int64) {
+	return r.clockUs + moment.Sub(r.received).Microseconds()
+}
+
+type grant struct {
+	leaseName
+	Value   []byte `json:"value"`
+	Version uint64 `json:"version"`
+	Bundle  string `json:"bundle"`
+	Pushed  bool   `json:"pushed"`
+	Doubt   bool   `json:"doubt"`
+}
+
+func grantOf(lease *client.Lease, doubt bool) grant {
+	value, version := lease.Value()
+	return grant{nameOf(lease), notNull(value), version, lease.Bundle(), lease.Pushed(), doubt}
+}
+
+type record struct {
+	leaseName
+	Value   []byte   `json:"value"`
+	Version uint64   `json:"version"`
+	Owner   string   `json:"owner"`
+	Bundle  string   `json:"bundle"`
+	Pool    string   `json:"pool"`
+	Queue   []string `json:"queue"`
+}
+
+func recordOf(r client.Record) record {
+	return record{leaseName{r.Key, r.Fence}, notNull(r.Value), r.Version, r.Owner, r.Bundle, r.Pool, notNull(r.Queue)}
+}
+
+func notNull[T any](items []T) []T {
+	if items == nil {
+		return []T{}
+	}
+	return items
+}
+
+// object is for messages that are too rare to need a type.
+type object = map[string]any
+
+type leaseEvent struct {
+	Event client.EventKind `json:"event"`
+	leaseName
+}
+
+// answer has an item of a stream, or ends its call with a result or an error.
+type answer struct {
+	ID      uint64 `json:"id"`
+	Item    any    `json:"item,omitempty"`
+	Result  any    `json:"result,omitempty"`
+	Error   string `json:"error,omitempty"`
+	Message string `json:"message,omitempty"`
+}
+
+// errorNames has the more exact errors first.
+var errorNames = []struct {
+	kind error
+	name string
+}{
+	{client.ErrVersionMismatch, "version_mismatch"},
+	{client.ErrExists, "exists"},
+	{client.ErrDenied, "denied"},
+	{client.ErrCompacted, "compacted"},
+	{client.ErrFenced, "fenced"},
+	{client.ErrHeld, "held"},
+	{client.ErrNotFound, "not_found"},
+	{client.ErrInvalid, "invalid"},
+	{client.ErrRefused, "refused"},
+}
+
+func answerOf(id uint64, result any, err error) answer {
+	if err == nil {
+		return answer{ID: id, Result: result}
+	}
+	for _, known := range errorNames {
+		if errors.Is(err, known.kind) {
+			return answer{ID: id, Error: known.name, Message: err.Error()}
+		}
+	}
+	return answer{ID: id, Error: "unknown", Message: err.Error()}
+}
+
+func invalidf(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", client.ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+func milliseconds(count uint32) time.Duration { return time.Duration(count) * time.Millisecond }

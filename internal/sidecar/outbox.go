@@ -1,0 +1,75 @@
+package sidecar
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"sync"
+)
+
+// outbox keeps messages in order for a program that may not be reading. Adding one never waits.
+type outbox struct {
+	mu      sync.Mutex
+	changed sync.Cond
+	unsent  []byte
+	closed  bool
+}
+
+func newOutbox() *outbox {
+	o := &outbox{}
+	o.changed.L = &o.mu
+	return o
+}
+
+func (o *outbox) send(message any) {
+	line, err := json.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("sidecar: cannot encode a %T: %v", message, err))
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.closed {
+		o.unsent = append(o.unsent, line...)
+		o.unsent = append(o.unsent, '\n')
+		o.changed.Broadcast()
+	}
+}
+
+// awaitBelow waits until fewer bytes are unsent, or none will ever be sent.
+func (o *outbox) awaitBelow(bytes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.unsent) >= bytes && !o.closed {
+		o.changed.Wait()
+	}
+}
+
+// close drops all later messages.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = true
+	o.changed.Broadcast()
+}
+
+// writeTo returns after an error, or once the outbox is closed and empty.
+func (o *outbox) writeTo(socket io.Writer) {
+	defer o.close()
+	for lines := o.take(); len(lines) > 0; lines = o.take() {
+		if _, err := socket.Write(lines); err != nil {
+			return
+		}
+	}
+}
+
+func (o *outbox) take() []byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.unsent) == 0 && !o.closed {
+		o.changed.Wait()
+	}
+	lines := o.unsent
+	o.unsent = nil
+	o.changed.Broadcast()
+	return lines
+}

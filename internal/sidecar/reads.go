@@ -1,0 +1,67 @@
+package sidecar
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/kestrel/client"
+)
+
+// clientCalls need no session.
+var clientCalls = map[string]func(*connection, context.Context, *request) (any, error){
+	"get":           (*connection).get,
+	"locate":        (*connection).locate,
+	"list":          (*connection).list,
+	"watch":         (*connection).watch,
+	"fenced_put":    (*connection).fencedPut,
+	"fenced_delete": (*connection).fencedDelete,
+	"search":        (*connection).search,
+	"report":        (*connection).report,
+}
+
+func (c *connection) get(ctx context.Context, r *request) (any, error) {
+	found, err := c.Client.Get(ctx, r.Key)
+	return recordOf(found), err
+}
+
+func (c *connection) locate(ctx context.Context, r *request) (any, error) {
+	at, err := c.Client.Locate(ctx, r.Key)
+	return object{"cell": at.Cell, "leader": at.Leader, "voters": notNull(at.Voters)}, err
+}
+
+func (c *connection) list(ctx context.Context, r *request) (any, error) {
+	for found, err := range c.Client.List(ctx, client.Filter{Prefix: r.Prefix, Owner: r.Owner, Values: r.Values}) {
+		if err != nil {
+			return nil, err
+		}
+		c.stream(r, recordOf(found))
+	}
+	return nil, nil
+}
+
+func (c *connection) watch(ctx context.Context, r *request) (any, error) {
+	after := client.Now
+	if r.After != nil {
+		after = *r.After
+	}
+	for change, err := range c.Client.Watch(ctx, r.Prefix, after) {
+		if err != nil {
+			return nil, err
+		}
+		c.stream(r, object{"kind": change.Kind, "revision": change.Revision, "record": recordOf(change.Record)})
+	}
+	return nil, fmt.Errorf("%w: the watch was cancelled, or the sidecar is stopping", client.ErrRefused)
+}
+
+func (c *connection) stream(r *request, item any) {
+	c.out.awaitBelow(unreadBytes)
+	c.out.send(answer{ID: r.ID, Item: item})
+}
+
+func (c *connection) fencedPut(ctx context.Context, r *request) (any, error) {
+	return c.Client.Put(ctx, r.Key, r.Value, r.Fence, r.options()...)
+}
+
+func (c *connection) fencedDelete(ctx context.Context, r *request) (any, error) {
+	return nil, c.Client.Delete(ctx, r.Key, r.Fence, r.options()...)
+}

@@ -1,0 +1,185 @@
+package sidecar
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+// session is a program's controller.
+type session struct {
+	*client.Session
+	beliefs *beliefs
+	pulse   *pulse
+	// program is nil if its end cannot be proved.
+	program *process
+	// connected ends with the connection.
+	connected context.Context
+	closed    atomic.Bool
+	log       *slog.Logger
+}
+
+// sessionSteps are taken in the order in which they come, and never wait.
+var sessionSteps = map[string]func(*session, *request) error{
+	"alive":    (*session).alive,
+	"finished": (*session).finished,
+	"put":      (*session).put,
+}
+
+// sessionCalls run side by side.
+var sessionCalls = map[string]func(*session, context.Context, *request) (any, error){
+	"acquire":         (*session).acquire,
+	"create":          (*session).create,
+	"request":         (*session).request,
+	"write":           (*session).write,
+	"release":         (*session).release,
+	"handoff":         (*session).handoff,
+	"prepare_handoff": (*session).prepareHandoff,
+	"wait_standby":    func(s *session, ctx context.Context, _ *request) (any, error) { return nil, s.WaitStandby(ctx) },
+	"drain":           func(s *session, ctx context.Context, r *request) (any, error) { return nil, s.DrainTo(ctx, r.To) },
+	"close":           func(s *session, ctx context.Context, _ *request) (any, error) { return nil, s.close(ctx) },
+}
+
+func (s *session) alive(r *request) error {
+	if r.ClockUs <= 0 {
+		return errNoClock
+	}
+	s.pulse.note(r.Read)
+	s.beliefs.observe(r.reading())
+	return nil
+}
+
+func (s *session) finished(r *request) error {
+	s.beliefs.finished(r.leaseName)
+	return nil
+}
+
+func (s *session) put(r *request) error {
+	b, err := s.beliefs.find(r.leaseName)
+	if err != nil {
+		return err
+	}
+	id := r.ID
+	// The library may call this from any of its methods, so it must not take the beliefs' lock.
+	done := func(version uint64, err error) { s.beliefs.out.send(answerOf(id, version, err)) }
+	b.lease.PutAsync(r.Value, done, r.options()...)
+	return nil
+}
+
+func (s *session) acquire(ctx context.Context, r *request) (any, error) {
+	options := []client.AcquireOption{client.InBundle(r.Bundle)}
+	if r.IfExists {
+		options = append(options, client.IfExists())
+	}
+	if r.Wait {
+		return s.granted(s.Acquire(ctx, r.Key, options...))
+	}
+	return s.granted(s.TryAcquire(ctx, r.Key, options...))
+}
+
+func (s *session) create(ctx context.Context, r *request) (any, error) {
+	if len(r.Records) == 1 {
+		for key, value := range r.Records {
+			return s.granted(s.Create(ctx, key, value, client.InBundle(r.Bundle)))
+		}
+	}
+	leases, err := s.CreateBundle(ctx, r.Bundle, r.Records)
+	return s.beliefs.acquired(leases...), err
+}
+
+func (s *session) request(ctx context.Context, r *request) (any, error) {
+	return s.granted(s.Request(ctx, r.Key))
+}
+
+func (s *session) granted(lease *client.Lease, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	return s.beliefs.acquired(lease), nil
+}
+
+func (s *session) write(ctx context.Context, r *request) (any, error) {
+	var batch []client.Mutation
+	for _, m := range r.Mutations {
+		b, err := s.beliefs.find(m.leaseName)
+		if err != nil {
+			return nil, err
+		}
+		if m.Delete {
+			settle := s.beliefs.leave(b)
+			defer settle()
+		}
+		batch = append(batch, client.Mutation{Lease: b.lease, Value: m.Value, Delete: m.Delete, IfVersion: m.IfVersion})
+	}
+	return s.Write(ctx, batch...)
+}
+
+func (s *session) release(ctx context.Context, r *request) (any, error) {
+	b, err := s.beliefs.find(r.leaseName)
+	if err != nil {
+		return nil, err
+	}
+	// The library may not know of the close yet, and a release that overtook it would take the record out of its pool.
+	if s.beliefs.leaveToClose(b) {
+		return nil, fmt.Errorf("%w: %q passes on when its session has closed", client.ErrUnknown, r.Key)
+	}
+	settle := s.beliefs.leave(b)
+	defer settle()
+	return nil, b.lease.Release(ctx)
+}
+
+func (s *session) handoff(ctx context.Context, r *request) (any, error) {
+	b, err := s.beliefs.find(r.leaseName)
+	if err != nil {
+		return nil, err
+	}
+	settle := s.beliefs.handOff(b.bundle)
+	defer settle()
+	return nil, b.lease.Handoff(ctx, r.To)
+}
+
+func (s *session) prepareHandoff(ctx context.Context, r *request) (any, error) {
+	b, err := s.beliefs.find(r.leaseName)
+	if err != nil {
+		return nil, err
+	}
+	return nil, b.lease.PrepareHandoff(ctx, r.To)
+}
+
+// close passes the records on once the program has stopped believing. The library's own grace would not do: a
+// paused program with a TTL of 10 s outlasts it.
+func (s *session) close(ctx context.Context) error {
+	s.beliefs.recallAll()
+	for s.beliefs.timeLeft() > 0 {
+		if !sleep.For(s.connected, time.Millisecond) {
+			return fmt.Errorf("%w: the connection ended during the close", client.ErrUnknown)
+		}
+	}
+	err := s.Close(context.WithoutCancel(ctx))
+	s.beliefs.reviewAll()
+	if !s.closed.Swap(true) {
+		s.log.Info("session closed", "error", err)
+	}
+	return err
+}
+
+// abandon ends the session of a connection that has ended. That alone proves nothing: the program may have lost
+// the socket to a proxy or a stray close, and still act until its deadline.
+func (s *session) abandon() {
+	defer s.program.close()
+	s.beliefs.recallAll()
+	ended := s.program.awaitEnd(s.beliefs.timeLeft())
+	if !ended {
+		time.Sleep(s.beliefs.timeLeft())
+	}
+	s.beliefs.giveUp()
+	err := s.Close(context.Background())
+	if !s.closed.Swap(true) {
+		s.log.Warn("a program left without closing its session", "process_ended", ended, "error", err)
+	}
+}

@@ -1,0 +1,29 @@
+package com.example.kestrel;
+
+import java.time.Duration;
+
+/** Changes how a record is acquired. */
+public final class AcquireOption {
+    final String field;
+    final Object value;
+
+    private AcquireOption(String field, Object value) {
+        this.field = field;
+        this.value = value;
+    }
+
+    /** Fails with {@code NOT_FOUND} rather than create the record. */
+    public static AcquireOption ifExists() {
+        return new AcquireOption("if_exists", true);
+    }
+
+    /** Labels the record. The records of one home that a session holds under one label move as one. */
+    public static AcquireOption inBundle(String label) {
+        return new AcquireOption("bundle", label);
+    }
+
+    /** Gives up after so long, also in a queue. */
+    public static AcquireOption within(Duration timeout) {
+        return new AcquireOption("timeout_ms", Math.max(timeout.toMillis(), 1));
+    }
+}

@@ -1,0 +1,17 @@
+package com.example.kestrel;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of a search. One that is neither incomplete nor at its limit holds every host that has kept reporting,
+ * and matching, for the last five seconds.
+ *
+ * @param missing the sites or regions whose matches may be lacking
+ * @param absent those whose lost hosts leave the answer complete, since its limit is met
+ */
+public record Answer(
+        List<Host> hosts, boolean incomplete, List<String> missing, List<String> absent, boolean limitReached) {
+    /** One report that satisfies the whole query. Its age is an upper bound. */
+    public record Host(String id, String site, long ageMs, Map<String, Double> attrs, Map<String, String> labels) {}
+}

@@ -1,0 +1,126 @@
+package com.example.kestrel;
+
+import com.example.kestrel.KestrelException.Reason;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The sidecar at a socket. Each call has a connection of its own, so there is nothing to close. */
+public final class Client {
+    private static final int SEARCH_ATTEMPTS = 3;
+
+    private final Path socket;
+
+    /** Uses the socket that {@code KESTREL_SOCKET} names. */
+    public Client() {
+        this(Path.of(System.getenv().getOrDefault("KESTREL_SOCKET", "")));
+    }
+
+    /** Uses the given socket. */
+    public Client(Path socket) {
+        if (socket.toString().isEmpty()) {
+            throw new KestrelException(Reason.INVALID, "name the sidecar's socket, or set KESTREL_SOCKET");
+        }
+        this.socket = socket;
+    }
+
+    /** Starts a session. */
+    public Session open(Controller controller) {
+        return new Session(socket, controller);
+    }
+
+    /** Reads a record linearizably. */
+    public Entry get(String key) {
+        return Json.GSON.fromJson(call(new Request("get").with("key", key), Reason.REFUSED), Entry.class);
+    }
+
+    /** Says where a key is stored, whether or not the record exists. */
+    public Location locate(String key) {
+        return Json.GSON.fromJson(call(new Request("locate").with("key", key), Reason.REFUSED), Location.class);
+    }
+
+    /** Lists records with their values, in key order. It is no snapshot. Close the stream. */
+    public Stream<Entry> list(String prefix) {
+        return list(prefix, "", true);
+    }
+
+    /** Is like {@link #list(String)}, for one owner unless that is empty. */
+    public Stream<Entry> list(String prefix, String owner, boolean values) {
+        Request request = new Request("list").with("prefix", prefix).with("owner", owner).with("values", values);
+        var connection = new Connection(socket);
+        return items(connection, connection.ask(request, Reason.REFUSED), Entry.class);
+    }
+
+    /**
+     * Returns the changes under a prefix of one home, from now on. It has started when this returns, and outlives
+     * failures of nodes. If the sidecar stops, or another thread closes the stream, it fails with {@code REFUSED}.
+     */
+    public Stream<Change> watch(String prefix) {
+        return watch(new Request("watch").with("prefix", prefix));
+    }
+
+    /** Is like {@link #watch(String)}, but resumes after a revision. */
+    public Stream<Change> watch(String prefix, long after) {
+        return watch(new Request("watch").with("prefix", prefix).with("after", after));
+    }
+
+    private Stream<Change> watch(Request request) {
+        var connection = new Connection(socket);
+        JsonObject started = connection.ask(request, Reason.REFUSED);
+        connection.waitWithoutLimit();
+        return items(connection, started, Change.class).skip(1);
+    }
+
+    /** Saves a value under a fence, for a caller with the owner's identity, and returns the new version. */
+    public long put(String key, byte[] value, long fence) {
+        Request request = new Request("fenced_put").with("key", key).with("value", value).with("fence", fence);
+        return call(request, Reason.UNKNOWN).getAsLong();
+    }
+
+    /** Removes a record under a fence, and ends its lease. */
+    public void delete(String key, long fence) {
+        call(new Request("fenced_delete").with("key", key).with("fence", fence), Reason.UNKNOWN);
+    }
+
+    /** Reports what has just been measured of some hosts of this site. */
+    public void report(Report... hosts) {
+        long measuredMicros = Clock.SYSTEM.micros();
+        Request request = new Request("report").with("hosts", List.of(hosts));
+        try (var connection = new Connection(socket)) {
+            connection.ask(request.with("age_ms", (Clock.SYSTEM.micros() - measuredMicros) / 1000 + 1), Reason.UNKNOWN);
+        }
+    }
+
+    /** Finds hosts whose reports match and are at most 5 s old when this returns. */
+    public Answer search(Query query) {
+        for (int attempt = 0; attempt < SEARCH_ATTEMPTS; attempt++) {
+            JsonElement result = call(new Request("search").with("query", query.terms), Reason.REFUSED);
+            Answer answer = Json.GSON.fromJson(result, Answer.class);
+            if (Clock.SYSTEM.micros() < result.getAsJsonObject().get("until_us").getAsLong()) {
+                return answer;
+            }
+        }
+        throw new KestrelException(Reason.REFUSED, "each answer was too old once it was read: ask for fewer hosts");
+    }
+
+    private JsonElement call(Request request, Reason unanswered) {
+        try (var connection = new Connection(socket)) {
+            return connection.ask(request, unanswered).get("result");
+        }
+    }
+
+    private static <T> Stream<T> items(Connection connection, JsonObject first, Class<T> type) {
+        return Stream.iterate(first, answer -> hasItem(connection, answer), previous -> connection.answer())
+                .map(answer -> Json.GSON.fromJson(answer.get("item"), type))
+                .onClose(connection::close);
+    }
+
+    private static boolean hasItem(Connection connection, JsonObject answer) {
+        if (!answer.has("item")) {
+            connection.close();
+        }
+        return answer.has("item");
+    }
+}

@@ -1,0 +1,168 @@
+package com.example.kestrel;
+
+import com.example.kestrel.KestrelException.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** A session's ownership of one record under one fence. */
+public final class Lease {
+    record Name(String key, long fence) {}
+
+    record Grant(String key, long fence, byte[] value, long version, String bundle, boolean pushed, boolean doubt) {}
+
+    private record Saved(byte[] value, long version) {}
+
+    final Name name;
+    /** What a handoff takes: the bundle, or else only this lease. */
+    final Object lot;
+    final Beliefs.State state = new Beliefs.State();
+
+    private final Session session;
+    private final String bundle;
+    private final boolean pushed;
+    private final Set<CompletableFuture<Long>> writes = ConcurrentHashMap.newKeySet();
+    private volatile Saved saved;
+
+    Lease(Session session, Grant grant) {
+        this.session = session;
+        name = new Name(grant.key, grant.fence);
+        bundle = grant.bundle;
+        pushed = grant.pushed;
+        saved = new Saved(grant.value, grant.version);
+        lot = bundle.isEmpty() ? this : List.of(grant.key.substring(0, grant.key.indexOf('/')), bundle);
+        state.unconfirmed = grant.doubt;
+    }
+
+    /** Names the record. */
+    public String key() {
+        return name.key;
+    }
+
+    /** Returns the grant's number. Give it to whatever the controller commands outside Kestrel. */
+    public long fence() {
+        return name.fence;
+    }
+
+    /** Returns the record's label, or an empty string. */
+    public String bundle() {
+        return bundle;
+    }
+
+    /** Says whether the record was inherited or handed over, rather than acquired. */
+    public boolean pushed() {
+        return pushed;
+    }
+
+    /** Returns the value as it was granted, or as the lease's last acknowledged write left it. */
+    public byte[] value() {
+        return saved.value.clone();
+    }
+
+    /** Returns the version of {@link #value}. */
+    public long version() {
+        return saved.version;
+    }
+
+    /** Says whether the controller may act now. It reads the clock, so it is right straight after a pause. */
+    public boolean held() {
+        return session.beliefs.holds(this);
+    }
+
+    /** Says whether the record is wanted elsewhere. */
+    public boolean recalled() {
+        return state.recalled;
+    }
+
+    /** Says whether the lease is over for good. */
+    public boolean ended() {
+        return state.ended;
+    }
+
+    /** Returns the rest of the bundle, in key order. All are there before the first event or work. */
+    public List<Lease> mates() {
+        return session.beliefs.mates(this);
+    }
+
+    /** Waits for so long, and returns true. Returns false as soon as the lease is not held. */
+    public boolean sleep(Duration time) throws InterruptedException {
+        CountDownLatch interruption = state.interruption;
+        return held() && !interruption.await(TimeUnit.NANOSECONDS.convert(time), TimeUnit.NANOSECONDS) && held();
+    }
+
+    /** Saves a value, and returns the new version. A lease's writes apply in order, each at most once. */
+    public long put(byte[] value) {
+        return session.await(() -> putAsync(value));
+    }
+
+    /** Saves a value if the record is at a version, and otherwise fails with {@code VERSION_MISMATCH}. */
+    public long put(byte[] value, long ifVersion) {
+        return session.await(() -> putAsync(value, ifVersion));
+    }
+
+    /** Starts a {@link #put(byte[])}. The future's dependent stages must not block, unless they are async. */
+    public CompletableFuture<Long> putAsync(byte[] value) {
+        return startPut(value.clone(), null);
+    }
+
+    /** Starts a {@link #put(byte[], long)}. */
+    public CompletableFuture<Long> putAsync(byte[] value, long ifVersion) {
+        return startPut(value.clone(), ifVersion);
+    }
+
+    /** Removes the record and ends the lease. If that is refused, the lease goes on. */
+    public void delete() {
+        session.write(Mutation.delete(this));
+    }
+
+    /** Frees this one record for the next in its queue, unless the lease is over. After an error that goes on. */
+    public void release() {
+        try {
+            session.call(new Request("release").about(this), List.of(this));
+        } catch (KestrelException e) {
+            if (e.reason() == Reason.UNKNOWN || !ended()) {
+                throw e;
+            }
+        }
+    }
+
+    /** Grants the record and its bundle to a running {@code name@site}. If that is refused, the leases go on. */
+    public void handoff(String to) {
+        session.call(new Request("handoff").about(this).with("to", to), List.of(lot));
+    }
+
+    /** Connects a far controller to the record's cell, which shortens a handoff in the next 5 s. */
+    public void prepareHandoff(String to) {
+        session.call(new Request("prepare_handoff").about(this).with("to", to), List.of());
+    }
+
+    @Override
+    public String toString() {
+        return name.key + " under fence " + name.fence;
+    }
+
+    private CompletableFuture<Long> startPut(byte[] value, Long ifVersion) {
+        Request request = new Request("put").about(this).with("value", value).with("if_version", ifVersion);
+        CompletableFuture<Long> write = session.start(request, version -> save(value, version.getAsLong()), List.of());
+        writes.add(write);
+        write.whenComplete((version, error) -> writes.remove(write));
+        // The caller may cancel or complete its own future, which must not hide the outcome from the lease.
+        return write.copy();
+    }
+
+    /** Only the reading thread calls this. */
+    long save(byte[] value, long version) {
+        if (version > saved.version) {
+            saved = new Saved(value, version);
+        }
+        return version;
+    }
+
+    void awaitWrites() {
+        List.copyOf(writes).forEach(write -> write.exceptionally(error -> 0L).join());
+    }
+}

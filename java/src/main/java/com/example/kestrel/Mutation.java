@@ -1,0 +1,38 @@
+package com.example.kestrel;
+
+import java.util.Objects;
+
+/** One record's part of a batch. */
+public final class Mutation {
+    record Fields(String key, long fence, byte[] value, boolean delete, Long ifVersion) {}
+
+    final Lease lease;
+    /** Null deletes the record. */
+    final byte[] value;
+    private final Long expectedVersion;
+
+    private Mutation(Lease lease, byte[] value, Long expectedVersion) {
+        this.lease = Objects.requireNonNull(lease);
+        this.value = value;
+        this.expectedVersion = expectedVersion;
+    }
+
+    /** Saves a value. */
+    public static Mutation put(Lease lease, byte[] value) {
+        return new Mutation(lease, value.clone(), null);
+    }
+
+    /** Removes the record and ends the lease. */
+    public static Mutation delete(Lease lease) {
+        return new Mutation(lease, null, null);
+    }
+
+    /** Returns a mutation that refuses the whole batch unless the record is at this version. */
+    public Mutation ifVersion(long version) {
+        return new Mutation(lease, value, version);
+    }
+
+    Fields fields() {
+        return new Fields(lease.key(), lease.fence(), value, value == null, expectedVersion);
+    }
+}

@@ -1,0 +1,63 @@
+package com.example.kestrel;
+
+import com.example.kestrel.KestrelException.Reason;
+import com.google.gson.JsonObject;
+import java.nio.charset.StandardCharsets;
+
+/** A message to the sidecar. */
+final class Request {
+    private static final int MAX_BYTES = 8 << 20;
+
+    private final JsonObject fields = new JsonObject();
+    private long id;
+
+    Request(String call) {
+        fields.addProperty("call", call);
+    }
+
+    Request with(String name, String text) {
+        fields.addProperty(name, text);
+        return this;
+    }
+
+    Request with(String name, long number) {
+        fields.addProperty(name, number);
+        return this;
+    }
+
+    /** Adds any other value. Null adds nothing. */
+    Request with(String name, Object value) {
+        try {
+            fields.add(name, Json.GSON.toJsonTree(value));
+        } catch (IllegalArgumentException e) {
+            throw new KestrelException(Reason.INVALID, name + ": " + e.getMessage(), e);
+        }
+        return this;
+    }
+
+    Request about(Lease lease) {
+        return with("key", lease.key()).with("fence", lease.fence());
+    }
+
+    Request numbered(long number) {
+        id = number;
+        return with("id", number);
+    }
+
+    long id() {
+        return id;
+    }
+
+    byte[] line() {
+        String text = Json.GSON.toJson(fields) + "\n";
+        byte[] line = text.getBytes(StandardCharsets.UTF_8);
+        if (line.length > MAX_BYTES) {
+            throw new KestrelException(Reason.INVALID, "the request is over the limit of " + MAX_BYTES + " bytes");
+        }
+        // Half of a surrogate pair becomes "?", which would name another record.
+        if (!new String(line, StandardCharsets.UTF_8).equals(text)) {
+            throw new KestrelException(Reason.INVALID, "a key or name is not valid Unicode");
+        }
+        return line;
+    }
+}

@@ -1,0 +1,270 @@
+package com.example.kestrel;
+
+import com.example.kestrel.KestrelException.Reason;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A controller's claim to be alive, which the sidecar renews for as long as this JVM runs. If the sidecar goes, all
+ * leases are lost, and the session opens again once it is back.
+ *
+ * <p>An interrupt withdraws an acquire, and ends the wait for a drain. Every call still reports its true outcome, and
+ * leaves the thread interrupted.
+ */
+public final class Session implements AutoCloseable {
+    private static final long REOPEN_MILLIS = 100;
+
+    final Beliefs beliefs;
+
+    private final Path socket;
+    private final Request opening;
+    private final Request openingDrained;
+    private final CountDownLatch closing = new CountDownLatch(1);
+    private final CountDownLatch ended = new CountDownLatch(1);
+    /** Held while the session closes, or takes a new link. */
+    private final Object changing = new Object();
+    private volatile Link link;
+    private volatile Thread reader;
+    private volatile String site;
+    private volatile boolean draining;
+
+    Session(Path socket, Controller controller) {
+        this.socket = socket;
+        opening = controller.opening(true);
+        openingDrained = controller.opening(false);
+        beliefs = new Beliefs(controller, lease -> link.tell(new Request("finished").about(lease)));
+        link = open();
+        Threads.start("kestrel-reader", this::run);
+        Threads.start("kestrel-pulse", this::pulse);
+        Threads.start("kestrel-events", beliefs::deliver);
+    }
+
+    /** Returns where the session was opened. Others know the controller as {@code name@site}. */
+    public String site() {
+        return site;
+    }
+
+    /** Returns the leases that have not ended, those in doubt too. */
+    public List<Lease> leases() {
+        return beliefs.leases();
+    }
+
+    /**
+     * Takes a record's lease, creating the record if need be, or fails with {@code HELD}. If the session has the lease
+     * already, it returns that. After any error the caller is not the owner and will not become it.
+     */
+    public Lease tryAcquire(String key, AcquireOption... options) {
+        return ask(new Request("acquire").with("key", key), options).get(0);
+    }
+
+    /** Is like {@link #tryAcquire}, but queues for the record, by default without a time limit. */
+    public Lease acquire(String key, AcquireOption... options) {
+        return ask(new Request("acquire").with("key", key).with("wait", true), options).get(0);
+    }
+
+    /** Makes a record with a value and takes its lease, or fails with {@code EXISTS}. */
+    public Lease create(String key, byte[] value, AcquireOption... options) {
+        return ask(new Request("create").with("records", Map.of(key, value)), options).get(0);
+    }
+
+    /** Creates records of one home that move as one, all or none, and returns their leases in key order. */
+    public List<Lease> createBundle(String label, Map<String, byte[]> values) {
+        if (label.isEmpty()) {
+            throw new KestrelException(Reason.INVALID, "a bundle needs a label");
+        }
+        return ask(new Request("create").with("records", Map.copyOf(values)).with("bundle", label));
+    }
+
+    /** Recalls a record and its bundle from an owner in this session's pool. Any other owner gives {@code HELD}. */
+    public Lease request(String key, AcquireOption... options) {
+        return ask(new Request("request").with("key", key), options).get(0);
+    }
+
+    /** Changes records of one home, all or none, and returns their new versions. */
+    public long[] write(Mutation... batch) {
+        List<Mutation> mutations = List.of(batch);
+        Request request = new Request("write").with("mutations", mutations.stream().map(Mutation::fields).toList());
+        List<Lease> deleted = mutations.stream().filter(each -> each.value == null).map(each -> each.lease).toList();
+        return await(() -> start(request, result -> saved(mutations, result), deleted));
+    }
+
+    /** Waits until a session with a capacity can inherit in every cell. */
+    public void awaitStandby() {
+        callInterruptibly(new Request("wait_standby"), result -> result);
+    }
+
+    /** Inherits no more, and gradually gives the records to the pool. It returns when none remain. */
+    public void drain() {
+        drainTo("");
+    }
+
+    /** Is like {@link #drain}, but gives the records to the named controller on the same node. */
+    public void drainTo(String successor) {
+        boolean before = draining;
+        draining = true;
+        try {
+            callInterruptibly(new Request("drain").with("to", successor), result -> result);
+        } catch (KestrelException e) {
+            draining = before || e.reason() == Reason.UNKNOWN;
+            throw e;
+        }
+    }
+
+    /** Recalls every lease, waits for its work, and passes the records on. After an error they expire instead. */
+    @Override
+    public void close() {
+        synchronized (changing) {
+            if (closing.getCount() == 0) {
+                return;
+            }
+            closing.countDown();
+            try {
+                call(new Request("close"), List.of());
+            } catch (KestrelException e) {
+                throw new KestrelException(Reason.UNKNOWN, "the records pass on when they expire: " + e, e);
+            } finally {
+                link.hangUp();
+            }
+        }
+    }
+
+    void call(Request request, List<?> leaving) {
+        await(() -> start(request, result -> result, leaving));
+    }
+
+    /** Sends a call. Its result is converted in the reading thread, before any later message is read. */
+    <T> CompletableFuture<T> start(Request request, Function<JsonElement, T> convert, List<?> leaving) {
+        var answer = new CompletableFuture<JsonElement>();
+        CompletableFuture<T> result = answer.whenComplete((any, error) -> leaving.forEach(beliefs::settle))
+                .thenApply(convert);
+        leaving.forEach(beliefs::leave);
+        link.call(request, answer);
+        return result;
+    }
+
+    <T> T await(Supplier<CompletableFuture<T>> call) {
+        return await(call, () -> { });
+    }
+
+    private <T> T await(Supplier<CompletableFuture<T>> call, Runnable onInterrupt) {
+        if (Thread.currentThread() == reader) {
+            throw new KestrelException(Reason.INVALID, "a future's dependent stage must not wait for a call");
+        }
+        CompletableFuture<T> result = call.get();
+        boolean interrupted = false;
+        try {
+            while (true) {
+                try {
+                    return result.get();
+                } catch (InterruptedException e) {
+                    interrupted = true;
+                    onInterrupt.run();
+                }
+            }
+        } catch (ExecutionException e) {
+            Reason reason = e.getCause() instanceof KestrelException cause ? cause.reason() : Reason.UNKNOWN;
+            throw new KestrelException(reason, e.getCause().getMessage(), e.getCause());
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private <T> T callInterruptibly(Request request, Function<JsonElement, T> convert) {
+        return await(() -> start(request, convert, List.of()),
+                () -> link.tell(new Request("cancel").numbered(request.id())));
+    }
+
+    private List<Lease> ask(Request request, AcquireOption... options) {
+        for (AcquireOption option : options) {
+            request.with(option.field, option.value);
+        }
+        return callInterruptibly(request, grants -> leasesOf(grants).stream().map(this::known).toList());
+    }
+
+    private List<Lease> leasesOf(JsonElement grants) {
+        return Arrays.stream(Json.GSON.fromJson(grants, Lease.Grant[].class))
+                .map(grant -> new Lease(this, grant)).toList();
+    }
+
+    /** Returns the session's own lease for one in an answer. If it has none, that has ended already. */
+    private Lease known(Lease answered) {
+        Lease own = beliefs.find(answered.name);
+        answered.state.ended = true;
+        return own == null ? answered : own;
+    }
+
+    private static long[] saved(List<Mutation> batch, JsonElement result) {
+        long[] versions = Json.GSON.fromJson(result, long[].class);
+        for (int i = 0; i < versions.length; i++) {
+            Mutation mutation = batch.get(i);
+            if (mutation.value != null) {
+                mutation.lease.save(mutation.value, versions[i]);
+            }
+        }
+        return versions;
+    }
+
+    private Link open() {
+        var connection = new Connection(socket);
+        JsonObject answer = connection.ask(draining ? openingDrained : opening, Reason.REFUSED);
+        site = answer.getAsJsonObject("result").get("site").getAsString();
+        return new Link(connection);
+    }
+
+    private void run() throws InterruptedException {
+        reader = Thread.currentThread();
+        try {
+            link.run(this::onEvent, beliefs::loseAll);
+            while (!closing.await(REOPEN_MILLIS, TimeUnit.MILLISECONDS)) {
+                try {
+                    reopen().run(this::onEvent, beliefs::loseAll);
+                } catch (KestrelException e) {
+                    // The sidecar, or its node, is not back yet.
+                }
+            }
+        } finally {
+            ended.countDown();
+            beliefs.stop();
+        }
+    }
+
+    private Link reopen() {
+        Link next = open();
+        synchronized (changing) {
+            link = next;
+            if (closing.getCount() == 0) {
+                next.hangUp();
+            }
+        }
+        return next;
+    }
+
+    private void pulse() throws InterruptedException {
+        while (!ended.await(Link.PULSE_MILLIS, TimeUnit.MILLISECONDS)) {
+            link.pulse();
+            beliefs.check();
+        }
+    }
+
+    private void onEvent(JsonObject message) {
+        String event = message.get("event").getAsString();
+        switch (event) {
+            case "deadline" -> beliefs.setDeadline(message.get("until_us").getAsLong());
+            case "granted" -> beliefs.grant(leasesOf(message.get("leases")));
+            default -> Json.constant(Event.Kind.values(), event).ifPresent(kind ->
+                    beliefs.change(beliefs.find(Json.GSON.fromJson(message, Lease.Name.class)), kind));
+        }
+    }
+}

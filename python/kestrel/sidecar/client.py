@@ -1,0 +1,129 @@
+"""The calls that need no session. Each has a connection of its own."""
+
+import math
+import os
+from base64 import b64decode
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any
+
+from ..client import Answer, Change, Host, Record
+from ..clock import now
+from ..errors import Invalid, Refused, Unknown
+from .wire import Connection, Message, checked, clock_us
+
+_WRITES = {"fenced_put", "fenced_delete", "report"}
+_SEARCH_ATTEMPTS = 3
+
+
+@dataclass(frozen=True)
+class Location:
+    cell: str
+    leader: str
+    voters: list[str]
+
+
+def _record(fields: Message) -> Record:
+    value = b64decode(fields["value"])
+    return Record(fields["key"], value, fields["version"], fields["owner"], fields["fence"], fields["queue"])
+
+
+class Client:
+    """The sidecar at a socket, by default $KESTREL_SOCKET. It is safe to use from several threads."""
+
+    def __init__(self, socket: str | os.PathLike[str] | None = None) -> None:
+        self.socket = os.fspath(socket or os.environ.get("KESTREL_SOCKET", ""))
+        if not self.socket:
+            raise Invalid("name the sidecar's socket, or set KESTREL_SOCKET")
+
+    def get(self, key: str) -> Record:
+        """Read a record linearizably."""
+        return _record(self._call("get", key=key))
+
+    def locate(self, key: str) -> Location:
+        """Say where a key is stored, whether or not the record exists."""
+        found = self._call("locate", key=key)
+        return Location(found["cell"], found["leader"], found["voters"])
+
+    def records(self, prefix: str = "", *, owner: str = "", values: bool = False) -> Iterator[Record]:
+        """List records in key order."""
+        answers = self._answers("list", prefix=prefix, owner=owner, values=values)
+        return (_record(answer["item"]) for answer in answers if "item" in answer)
+
+    def watch(self, prefix: str, after: int | None = None) -> Iterator[Change]:
+        """Yield the changes under a prefix of one home, after a revision or from now.
+
+        It has started when this returns, and outlives failures of nodes. If the sidecar stops it raises
+        Refused: watch again after the last revision.
+        """
+        items = (answer["item"] for answer in self._answers("watch", prefix=prefix, after=after))
+        next(items)
+        return (Change(item["kind"].upper(), item["revision"], _record(item["record"])) for item in items)
+
+    def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
+        """Save a value under a fence, and return the record's new version."""
+        return int(
+            self._call("fenced_put", key=key, value=checked(value), fence=fence, if_version=if_version)
+        )
+
+    def delete(self, key: str, fence: int, *, if_version: int | None = None) -> None:
+        """Remove a record under a fence, and end its lease."""
+        self._call("fenced_delete", key=key, fence=fence, if_version=if_version)
+
+    def report(
+        self,
+        host: str,
+        attrs: Mapping[str, float],
+        labels: Mapping[str, str] | None = None,
+        *,
+        last: bool = False,
+    ) -> None:
+        """Report what has just been measured of one host. Unless it is the last, report again each second."""
+        self._call(
+            "report", hosts=[{"id": host, "attrs": dict(attrs), "labels": dict(labels or {}), "last": last}]
+        )
+
+    def search(
+        self,
+        query: str,
+        limit: int = 0,
+        *,
+        order_by: str = "",
+        descending: bool = False,
+        sites: Sequence[str] = (),
+        regions: Sequence[str] = (),
+    ) -> Answer:
+        """Find hosts whose reports match and are at most 5 s old when this returns."""
+        terms = {
+            "where": query,
+            "limit": limit,
+            "order_by": order_by,
+            "descending": descending,
+            "sites": sites,
+            "regions": regions,
+        }
+        for _ in range(_SEARCH_ATTEMPTS):
+            found = self._call("search", query=terms)
+            hosts = [Host(h["id"], h["site"], h["age_ms"], h["attrs"], h["labels"]) for h in found["hosts"]]
+            if clock_us() < found["until_us"]:
+                return Answer(
+                    hosts, found["incomplete"], found["missing"], found["limit_reached"], found["absent"]
+                )
+        raise Refused("each answer was too old by the time that it had been read: ask for fewer hosts")
+
+    def _call(self, call: str, **fields: object) -> Any:  # noqa: ANN401
+        with closing(self._answers(call, **fields)) as answers:
+            return next(answers).get("result")
+
+    def _answers(self, call: str, **fields: object) -> Generator[Message, None, None]:
+        made = now()
+        with closing(Connection(self.socket)) as connection:
+            request = {"call": call, "age_ms": math.ceil((now() - made) * 1000), **fields}
+            answer = connection.ask(request, Unknown if call in _WRITES else Refused)
+            if call == "watch":
+                connection.socket.settimeout(None)
+            while "item" in answer:
+                yield answer
+                answer = connection.answer(Refused)
+        yield answer

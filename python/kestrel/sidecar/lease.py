@@ -1,0 +1,134 @@
+"""A session's ownership of one record."""
+
+import threading
+from base64 import b64decode
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Literal
+
+from ..errors import Fenced
+from .wire import Message, checked
+
+if TYPE_CHECKING:
+    from .session import Session
+
+EventKind = Literal["granted", "doubt", "resumed", "recalled", "released", "lost"]
+
+
+@dataclass(frozen=True)
+class Event:
+    """A change to a lease. The first is "granted", and the last "released" or "lost"."""
+
+    kind: EventKind
+    lease: "Lease"
+
+
+@dataclass(frozen=True)
+class Mutation:
+    """One record's part of a batch. A value of None deletes the record."""
+
+    lease: "Lease"
+    value: bytes | None
+    if_version: int | None = None
+
+
+class Lease:
+    """One record under one fence. value and version are those of the grant or the last saved write."""
+
+    def __init__(self, session: "Session", grant: Message) -> None:
+        self.key: str = grant["key"]
+        self.fence: int = grant["fence"]
+        self.value = b64decode(grant["value"])
+        self.version: int = grant["version"]
+        self.bundle: str = grant["bundle"]
+        # Whether the record was inherited or handed over, rather than acquired.
+        self.pushed: bool = grant["pushed"]
+        self.recalled = False
+        # Whether an acquire that is interrupted must leave the lease alone.
+        self._wanted = self.pushed
+        self._session = session
+        self._beliefs = session._beliefs
+        self._name: Message = {"key": self.key, "fence": self.fence}
+        # What a handoff takes: the bundle, or else only this lease.
+        self._lot: object = (self.key.partition("/")[0], self.bundle) if self.bundle else self
+
+        # The lock of the session's beliefs guards the rest.
+        self._ended = False
+        # The sidecar's last word, and what the program was last told.
+        self._unconfirmed: bool = grant["doubt"]
+        self._doubted = False
+        # Set, and replaced, whenever the lease stops being held.
+        self._interrupted = threading.Event()
+        # Whether work runs, and whether it has started since the last interruption.
+        self._working = False
+        self._worked = False
+        # Whether notify has had the recall, which the sidecar has yet to hear.
+        self._recall_seen = False
+        self._writes: set[Future[int]] = set()
+
+    @property
+    def held(self) -> bool:
+        """Whether the controller may act now. It reads the clock, so it is right straight after a pause."""
+        return self._beliefs.holds(self)
+
+    @property
+    def lost(self) -> bool:
+        """Whether the lease is over for good."""
+        return self._ended or self._beliefs.forked
+
+    @property
+    def mates(self) -> list["Lease"]:
+        """The rest of the bundle, in key order. All are there before the first event or work."""
+        return self._beliefs.mates(self)
+
+    def sleep(self, seconds: float | None = None) -> bool:
+        """Wait for so long, and return True. Return False as soon as the lease is not held."""
+        interrupted = self._interrupted
+        return self.held and not interrupted.wait(seconds) and self.held
+
+    def put(self, value: bytes, *, if_version: int | None = None) -> int:
+        """Save a value, and return the new version. A lease's writes apply in order, each at most once."""
+        self._session._refuse_in_callback()
+        return self.put_async(value, if_version=if_version).result()
+
+    def put_async(self, value: bytes, *, if_version: int | None = None) -> Future[int]:
+        """Like put, but return at once. The future's callbacks must not block, and it cannot be cancelled."""
+        value = checked(value)
+        request = {"call": "put", **self._name, "value": value, "if_version": if_version}
+        future: Future[int] = self._session._start(request, lambda version: self._saved(value, version))
+        self._writes.add(future)
+        future.add_done_callback(self._writes.discard)
+        return future
+
+    def _saved(self, value: bytes, version: int) -> int:
+        if version > self.version:
+            self.value, self.version = value, version
+        return version
+
+    def delete(self, *, if_version: int | None = None) -> None:
+        """Remove the record and end the lease. If that is refused, the lease goes on."""
+        self._session.write(Mutation(self, None, if_version))
+
+    def release(self) -> None:
+        """Free this one record for the next in its queue. After Unknown the sidecar keeps trying."""
+        if not self.lost:
+            with suppress(Fenced):
+                self._session._call({"call": "release", **self._name}, leaving=[self])
+
+    def handoff(self, to: str) -> None:
+        """Grant the record and its bundle to a running "name@site". If that is refused, the leases go on."""
+        self._session._call({"call": "handoff", **self._name, "to": to}, leaving=[self._lot])
+
+    def prepare_handoff(self, to: str) -> None:
+        """Connect a far controller to the record's cell, which shortens a handoff in the next 5 s."""
+        self._session._call({"call": "prepare_handoff", **self._name, "to": to})
+
+    def __enter__(self) -> "Lease":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def __repr__(self) -> str:
+        return f"Lease(key={self.key!r}, fence={self.fence})"

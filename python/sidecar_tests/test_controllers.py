@@ -1,0 +1,193 @@
+"""Tests against a real sidecar, which KESTREL_BINARY runs for the node at KESTREL_ADDR."""
+
+import os
+import queue
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+import warnings
+from collections.abc import Callable
+
+import kestrel
+from kestrel import sidecar
+
+
+class ControllerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.client = sidecar.Client(folder.name + "/sock")
+        self.sidecar = self.start_sidecar()
+        self.name = self.id().rpartition(".")[2]
+        self.key = f"{os.environ['KESTREL_HOME']}/{self.name}"
+
+    def start_sidecar(self) -> subprocess.Popen[bytes]:
+        argv = [os.environ["KESTREL_BINARY"], "sidecar", "--socket", self.client.socket]
+        process = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        assert process.stdout
+        self.assertIn(b"serving", process.stdout.readline())
+        return process
+
+    def session(
+        self,
+        role: str,
+        capacity: int = 0,
+        work: Callable[[sidecar.Lease], object] | None = None,
+        failback: bool = False,
+    ) -> sidecar.Session:
+        session = sidecar.Session(
+            self.client,
+            self.name + role,
+            ttl=10,
+            pool=self.name,
+            capacity=capacity,
+            work=work,
+            failback=failback,
+        )
+        self.addCleanup(session.close)
+        return session
+
+    def eventually(self, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + 40
+        while not condition():
+            self.assertLess(time.monotonic(), deadline, "the condition never held")
+            time.sleep(0.01)
+
+    def test_writes_reads_and_watches(self) -> None:
+        changes = self.client.watch(self.key)
+        with self.session("a").create(self.key, b"\xff\x00") as lease:
+            self.assertTrue(lease.held)
+            writes = [lease.put_async(b"%d" % n, if_version=n) for n in range(1, 301)]
+            self.assertEqual([write.result() for write in writes], list(range(2, 302)))
+            self.assertEqual((lease.value, lease.version), (b"300", 301))
+            self.assertRaises(kestrel.VersionMismatch, lease.put, b"no", if_version=1)
+            self.assertRaises(kestrel.Held, self.session("b").acquire, self.key)
+            self.assertEqual(self.client.put(self.key, b"bare", lease.fence), 302)
+            self.assertEqual([r.value for r in self.client.records(self.key, values=True)], [b"bare"])
+        self.assertEqual((lease.held, lease.lost), (False, True))
+        self.assertRaises(kestrel.Fenced, lease.put, b"late")
+        self.assertRaises(kestrel.Fenced, self.client.delete, self.key, lease.fence)
+        self.assertEqual(next(c for c in changes if c.kind == "PUT").record.value, b"\xff\x00")
+        self.assertEqual(len(self.client.locate(self.key).voters), 3)
+
+    def test_a_batch_is_all_or_none(self) -> None:
+        session = self.session("a")
+        first = session.create_bundle("pair", {self.key + "b": b"1", self.key + "a": b"2"})
+        (second,) = first.mates
+        self.assertEqual(first.key, self.key + "b")
+        with self.assertRaises(kestrel.VersionMismatch):
+            session.write(sidecar.Mutation(first, b"3", if_version=9), sidecar.Mutation(second, None))
+        self.assertTrue(second.held)
+        session.write(sidecar.Mutation(first, b""), sidecar.Mutation(second, None))
+        self.assertEqual((first.value, first.held, second.lost, first.mates), (b"", True, True, []))
+        self.assertRaises(kestrel.NotFound, self.client.get, second.key)
+
+    def test_a_request_waits_for_the_owners_work(self) -> None:
+        def work(lease: sidecar.Lease) -> None:
+            lease.sleep()
+            lease.put(b"last words")
+
+        self.session("a", work=work).create_bundle("pair", {self.key: b"", self.key + "2": b""})
+        lease = self.session("b").request(self.key)
+        self.assertEqual([each.value for each in (lease, *lease.mates)], [b"last words"] * 2)
+
+    def test_work_runs_again_after_a_refused_handoff_and_then_at_the_successor(self) -> None:
+        runs: queue.Queue[sidecar.Lease] = queue.Queue()
+        lease = self.session("a", work=runs.put).create(self.key, b"handed")
+        self.assertIs(runs.get(timeout=40), lease)
+        self.assertRaises(kestrel.Error, lease.handoff, "nobody")
+        self.assertIs(runs.get(timeout=40), lease)
+        successor = f"{self.name}b@{self.session('b', work=runs.put).site}"
+        lease.prepare_handoff(successor)
+        lease.handoff(successor)
+        handed = runs.get(timeout=40)
+        self.assertEqual((lease.lost, handed.pushed, handed.value), (True, True, b"handed"))
+
+    def test_work_that_raises_runs_again(self) -> None:
+        def work(lease: sidecar.Lease) -> None:
+            if lease.put(b"") == 1:
+                raise ValueError("planted")
+
+        with self.assertLogs("kestrel", "ERROR"):
+            lease = self.session("a", work=work).acquire(self.key)
+            self.eventually(lambda: lease.version == 2)
+
+    def test_a_drain_gives_the_records_to_a_standby(self) -> None:
+        owner, standby = self.session("a"), self.session("b", capacity=100)
+        owner.create(self.key, b"kept")
+        standby.wait_standby()
+        owner.drain()
+        self.eventually(lambda: [lease.value for lease in standby.leases] == [b"kept"])
+
+    def test_a_session_outlives_its_sidecar_and_takes_its_record_back(self) -> None:
+        session = self.session("a", capacity=100, failback=True)
+        lease = session.create(self.key, b"kept")
+        self.sidecar.kill()
+        self.sidecar.wait()
+        self.eventually(lambda: lease.lost)
+        self.assertRaises(kestrel.Refused, session.acquire, self.key)
+        self.assertRaises(kestrel.Refused, self.client.put, self.key, b"", lease.fence)
+        self.start_sidecar()
+        self.eventually(lambda: [each.value for each in session.leases if each.held] == [b"kept"])
+        session.close()
+
+    def test_a_wait_that_times_out_or_is_interrupted_leaves_the_queue(self) -> None:
+        def interrupt() -> None:
+            self.eventually(lambda: self.client.get(self.key).queue)
+            signal.pthread_kill(main, signal.SIGUSR1)
+
+        self.session("a").acquire(self.key)
+        waiter, main = self.session("b"), threading.get_ident()
+        self.assertRaises(kestrel.Error, waiter.acquire, self.key, wait=True, timeout=0.2)
+        self.eventually(lambda: not self.client.get(self.key).queue)
+        signal.signal(signal.SIGUSR1, signal.default_int_handler)
+        threading.Thread(target=interrupt).start()
+        self.assertRaises(KeyboardInterrupt, waiter.acquire, self.key, wait=True)
+        self.eventually(lambda: not self.client.get(self.key).queue)
+
+    def test_a_forked_child_has_no_part_in_the_session(self) -> None:
+        session = self.session("a")
+        lease = session.acquire(self.key)
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", DeprecationWarning)
+            child = os.fork()
+        if not child:
+            try:
+                self.assertEqual((lease.held, lease.lost), (False, True))
+                self.assertRaises(kestrel.Refused, lease.put, b"child")
+                lease.release()
+                session.close()
+                os._exit(0)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertEqual(lease.put(b"parent"), 1)
+
+    def test_bad_input_costs_no_lease(self) -> None:
+        session = self.session("a")
+        lease = session.acquire(self.key)
+        for value in "text", bytes((1 << 20) + 1), bytes(20 << 20):
+            self.assertRaises(kestrel.Invalid, lease.put, value)
+        for key in "no-such-home/key", "", self.key + "\ud800", 7:
+            self.assertRaises(kestrel.Invalid, session.acquire, key)
+        self.assertRaises(kestrel.Invalid, lease.put, b"", if_version=-1)
+        self.assertRaises(kestrel.Exists, session.create, self.key, b"")
+        self.assertRaises(kestrel.Invalid, sidecar.Session, self.client, "a@b")
+        self.assertRaises(kestrel.Invalid, self.client.search, "cpu <")
+        self.assertRaises(kestrel.Invalid, self.client.report, "host", {"cpu": float("nan")})
+        self.assertEqual(lease.put(bytes(1 << 20)), 1)
+
+    def test_search(self) -> None:
+        def found() -> list[str]:
+            for host, load in ("python-idle", 1), ("python-busy", 2), ("python-full", 3):
+                self.client.report(host, {"snakes": load})
+            return [
+                host.id for host in self.client.search("snakes < 3", order_by="snakes", descending=True).hosts
+            ]
+
+        self.eventually(lambda: found() == ["python-busy", "python-idle"])
