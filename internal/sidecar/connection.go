@@ -156,7 +156,7 @@ func (c *connection) open(r *request) error {
 	s := &session{beliefs: newBeliefs(c.out, r.reading()), pulse: newPulse(), connected: c.life}
 	opened, err := c.Client.Open(ctx, client.Controller{
 		Name: r.Name, TTL: milliseconds(r.TTLMs), Pool: r.Pool, Capacity: r.Capacity, Failback: r.Failback, Declines: r.Declines,
-		Notify: s.beliefs.notice, Pulse: s.pulse.await,
+		Delegates: true, Notify: s.beliefs.notice, Pulse: s.pulse.await,
 	})
 	if err != nil {
 		return err

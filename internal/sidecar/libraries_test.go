@@ -106,7 +106,7 @@ func (u user) installJava() {
 	u.run(outside, maven, "--file", "meter", "compile")
 	jars, err := filepath.Glob(filepath.Join(repository, "com/example/kestrel/*/*/*.jar"))
 	require.NoError(u, err)
-	classes := append(jars, "/usr/share/java/gson.jar", filepath.Join(outside, "meter/target/classes"))
+	classes := slices.Concat(jars, []string{"/usr/share/java/gson.jar", filepath.Join(outside, "meter/target/classes")})
 	u.failOver("java", "-cp", strings.Join(classes, ":"), "Meter")
 }
 

@@ -178,7 +178,7 @@ func (s *session) abandon() {
 		time.Sleep(s.beliefs.timeLeft())
 	}
 	s.beliefs.giveUp()
-	err := s.Close(context.Background())
+	err := s.Crashed(context.Background())
 	if !s.closed.Swap(true) {
 		s.log.Warn("a program left without closing its session", "process_ended", ended, "error", err)
 	}
