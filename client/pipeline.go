@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/buffers"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/pipeline"
@@ -248,6 +249,7 @@ func (s *Session) answered(from *link, result *kestrelv1.OperationResult, now ti
 		return
 	}
 	if result.Failure == nil {
+		o.Follow(beat.Writes{At: now.Add(time.Duration(result.BeatInUs) * time.Microsecond), Period: time.Duration(result.BeatPeriodUs) * time.Microsecond})
 		s.end(o, verdict, result, nil)
 	} else {
 		s.end(o, verdict, nil, failureError(result.Failure))

@@ -2839,6 +2839,10 @@ type OperationResult struct {
 	// For a cancel: as in CancelResponse.
 	Late          bool   `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
 	ReturnedFence uint64 `protobuf:"varint,8,opt,name=returned_fence,json=returnedFence,proto3" json:"returned_fence,omitempty"`
+	// For a batch, while a machine on its way is busy: writes to this home cost least if they are sent together,
+	// beat_in_us from now and every beat_period_us before or after. A client may ignore it.
+	BeatPeriodUs  uint32 `protobuf:"varint,14,opt,name=beat_period_us,json=beatPeriodUs,proto3" json:"beat_period_us,omitempty"`
+	BeatInUs      uint32 `protobuf:"varint,15,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2925,6 +2929,20 @@ func (x *OperationResult) GetLate() bool {
 func (x *OperationResult) GetReturnedFence() uint64 {
 	if x != nil {
 		return x.ReturnedFence
+	}
+	return 0
+}
+
+func (x *OperationResult) GetBeatPeriodUs() uint32 {
+	if x != nil {
+		return x.BeatPeriodUs
+	}
+	return 0
+}
+
+func (x *OperationResult) GetBeatInUs() uint32 {
+	if x != nil {
+		return x.BeatInUs
 	}
 	return 0
 }
@@ -4218,7 +4236,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03get\x18\a \x01(\v2\x16.kestrel.v1.GetRequestH\x00R\x03getB\x06\n" +
 	"\x04kind\"H\n" +
 	"\x0fOperateResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xa4\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xe8\x02\n" +
 	"\x0fOperationResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1a\n" +
@@ -4227,7 +4245,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x12.kestrel.v1.RecordR\x06record\x12\x16\n" +
 	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x12\n" +
 	"\x04late\x18\a \x01(\bR\x04late\x12%\n" +
-	"\x0ereturned_fence\x18\b \x01(\x04R\rreturnedFence\"\xb8\x01\n" +
+	"\x0ereturned_fence\x18\b \x01(\x04R\rreturnedFence\x12$\n" +
+	"\x0ebeat_period_us\x18\x0e \x01(\rR\fbeatPeriodUs\x12\x1c\n" +
+	"\n" +
+	"beat_in_us\x18\x0f \x01(\rR\bbeatInUs\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -2488,6 +2488,16 @@ func (m *OperationResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeatInUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeatInUs))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.BeatPeriodUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeatPeriodUs))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ReturnedFence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnedFence))
 		i--
@@ -4429,6 +4439,12 @@ func (m *OperationResult) SizeVT() (n int) {
 	}
 	if m.ReturnedFence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnedFence))
+	}
+	if m.BeatPeriodUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeatPeriodUs))
+	}
+	if m.BeatInUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeatInUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10937,6 +10953,44 @@ func (m *OperationResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReturnedFence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatPeriodUs", wireType)
+			}
+			m.BeatPeriodUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatPeriodUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatInUs", wireType)
+			}
+			m.BeatInUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatInUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19360,6 +19414,44 @@ func (m *OperationResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReturnedFence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatPeriodUs", wireType)
+			}
+			m.BeatPeriodUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatPeriodUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatInUs", wireType)
+			}
+			m.BeatInUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatInUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -882,7 +882,12 @@ type Reply struct {
 	// Nobody may learn of this reply until so long after it was sent.
 	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	// The replica or its leader is short of processor time, so asking again or elsewhere would only add to that.
-	Starved       bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
+	// In the answer to a frame: when the leader next wants routine writes to arrive, if they come on the widest
+	// beat; how crowded its machine is; and the most crowding that its quorum is far enough to heed.
+	BeatInUs      uint64 `protobuf:"varint,80,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
+	Crowding      uint32 `protobuf:"varint,81,opt,name=crowding,proto3" json:"crowding,omitempty"`
+	MostCrowding  uint32 `protobuf:"varint,82,opt,name=most_crowding,json=mostCrowding,proto3" json:"most_crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1053,27 @@ func (x *Reply) GetStarved() bool {
 		return x.Starved
 	}
 	return false
+}
+
+func (x *Reply) GetBeatInUs() uint64 {
+	if x != nil {
+		return x.BeatInUs
+	}
+	return 0
+}
+
+func (x *Reply) GetCrowding() uint32 {
+	if x != nil {
+		return x.Crowding
+	}
+	return 0
+}
+
+func (x *Reply) GetMostCrowding() uint32 {
+	if x != nil {
+		return x.MostCrowding
+	}
+	return 0
 }
 
 // DesiredVoters names the sites that should vote, the preferred leader first.
@@ -3256,7 +3282,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\"\xe9\x04\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\"\xc8\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3277,7 +3303,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06window\x18\x10 \x01(\x04R\x06window\x12\x12\n" +
 	"\x04next\x18\x11 \x01(\fR\x04next\x12\x17\n" +
 	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x18\n" +
-	"\astarved\x18F \x01(\bR\astarved\"V\n" +
+	"\astarved\x18F \x01(\bR\astarved\x12\x1c\n" +
+	"\n" +
+	"beat_in_us\x18P \x01(\x04R\bbeatInUs\x12\x1a\n" +
+	"\bcrowding\x18Q \x01(\rR\bcrowding\x12#\n" +
+	"\rmost_crowding\x18R \x01(\rR\fmostCrowding\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +

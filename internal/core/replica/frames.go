@@ -61,6 +61,7 @@ func (r *Replica) onFrame(c caller, frame *wire.Request) {
 		return
 	}
 	r.countWriter(cmp.Or(c.origin, c.site), frame.Command)
+	r.awaitBeat()
 	hungry, bytes, arrivedAt := frame.Hungry, len(frame.Command), r.now
 	p := r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
 		r.streams.Finish(inlet, c.sequence, hungry, outcome == wire.Reply_OK)

@@ -162,12 +162,12 @@ func (r *Replica) streamDue(p *peer) time.Duration {
 	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.heartbeat.Eager:
 		return r.now
 	case p.streamBytes == 0:
-		return p.heldSince + commitDelay
+		return r.nextBeat(p.heldSince+commitDelay, r.beatPeriod())
 	case p.stream[0].GetIndex() >= r.applied:
 		// If the quorum's answer is overdue, one of its voters may have died, and this one is needed.
-		return p.entriesSince + min(p.hold, r.steering.quorumRoundTrip+batchWindow)
+		return r.withLastBeat(p.entriesSince, p.entriesSince+min(p.hold, r.steering.quorumRoundTrip+batchWindow))
 	}
-	return p.entriesSince + p.hold
+	return r.withLastBeat(p.entriesSince, p.entriesSince+p.hold)
 }
 
 // planHolds works out how long each voter's entries can wait without delaying their commit.

@@ -107,6 +107,9 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.ownDelay() > 0,
 	}
 	r.noteHold(reply)
+	if c.sequence != 0 {
+		r.describeBeat(reply)
+	}
 	r.streams.Describe(reply, r.credit())
 	if c.membersIndex < r.membership.Index {
 		reply.Voters = r.membership.voterSites

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -40,6 +41,8 @@ type Operation struct {
 	// Credit is set before Done runs: the weight that the operation's session should have in
 	// progress for its cell. It is twice a fair share of the window, so that a frame is always ready.
 	Credit int
+	// Beat is set with it, and says when the session's next routine writes should come.
+	Beat beat.Writes
 
 	number      uint64
 	submittedAt time.Time
@@ -211,6 +214,7 @@ func (c *Caller) complete(op *Operation, result *wire.Result, err error) {
 	op.ended, op.result, op.err, op.Credit = true, result, err, leastCredit
 	if g := c.byID[op.cell]; g != nil {
 		op.Credit = max(op.Credit, 2*g.stream.window/max(g.queue.flowsWaiting, 1))
+		op.Beat = g.stream.beat
 	}
 	if list := &c.callbacks; list.last == nil {
 		list.first = op

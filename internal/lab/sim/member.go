@@ -143,7 +143,7 @@ func (m *member) step() {
 	if now >= m.dueAt {
 		s.gauge.Woke(m.dueAt, now)
 	}
-	m.core.SetStrain(s.gauge.Read(now))
+	m.core.SetStrain(s.strain(now))
 	m.driver.SetTime(now)
 	for _, call := range append(calls, messages...) {
 		call()

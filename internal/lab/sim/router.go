@@ -57,7 +57,7 @@ func (r *router) with(change func()) {
 				if r.armed.Equal(due) {
 					r.with(func() {
 						s.gauge.Woke(due.Sub(instant(0)), s.clock())
-						r.core.SetStrain(s.gauge.Read(s.clock()))
+						r.core.SetStrain(s.strain(s.clock()))
 						r.armed = time.Time{}
 					})
 				}

@@ -56,8 +56,12 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 	w := newWorld(seed, trace)
 	w.shape, w.bug = w.drawShape(), planted
 	w.directories = seed%directoryEvery == 0 && planted == ""
+	return w.playAtRandom(w.found)
+}
+
+func (w *world) playAtRandom(found func()) Outcome {
 	return w.play(func() {
-		w.found()
+		found()
 		for i := range w.controllerN {
 			if at := pick(w, w.sites...); w.directories {
 				w.addEditor(at).work()

@@ -47,7 +47,9 @@ type site struct {
 	permits *permits
 	router  *router
 	gauge   strain.Gauge
-	exposed replica.Exposures
+	// crowding stands for other work on the machine, which costs the node no time.
+	crowding int
+	exposed  replica.Exposures
 	// warmed counts the calls of Warm.
 	warmed int
 	// replies holds what to do with the answer to each request that has gone round the router.
@@ -196,4 +198,10 @@ func (s *site) ToVoter(to string, envelope *wire.Envelope) {
 func (s *site) ToNode(to string, message *wire.RenewalMessage) {
 	s.w.tellMessage(s, to, message)
 	s.w.network.send(s, to, replica.PathDatagram, transport.KindRenewal, wire.Encode(message))
+}
+
+func (s *site) strain(now time.Duration) strain.Reading {
+	reading := s.gauge.Read(now)
+	reading.Crowding = max(reading.Crowding, s.crowding)
+	return reading
 }

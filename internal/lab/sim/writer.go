@@ -85,6 +85,9 @@ func (c *controller) sendWrites() {
 		attempts = append(attempts, func() {
 			c.route(o.Request.operation, routed, attempt.Timeout, func(result *wire.Result, err error) {
 				if c.link == link {
+					// The controller has a clock of its own.
+					routed.Beat.At = routed.Beat.At.Add(c.clock() - c.site.clock())
+					o.Follow(routed.Beat)
 					c.answered(attempt.Tag, routed.Credit, result, err)
 				}
 			})

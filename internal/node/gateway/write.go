@@ -72,6 +72,10 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 func (w *write) done(_ group.ID, result *wire.Result, err error) {
 	w.result.Versions = result.GetVersions()
 	w.result.Credit = uint32(min(w.routed.Credit, w.server.room.maxCredit))
+	if beat := w.routed.Beat; beat.Period > 0 {
+		now := time.Now()
+		w.result.BeatPeriodUs, w.result.BeatInUs = uint32(beat.Period.Microseconds()), uint32(beat.Next(now).Sub(now).Microseconds())
+	}
 	if err == nil && result.Code == wire.Code_AFTER_REFUSAL && w.mayRetry {
 		err = failf(kestrelv1.Failure_UNKNOWN, "%s: a retry is refused with `after`, and goes ahead without", result.Detail)
 	}

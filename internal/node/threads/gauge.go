@@ -23,6 +23,12 @@ func Woke(late time.Duration) {
 	gauge.Woke(now-late, now)
 }
 
+func noteUse(share float64) {
+	gauge.Lock()
+	defer gauge.Unlock()
+	gauge.Used(share, time.Since(gauge.origin))
+}
+
 // Strain says how short of processor time the process is.
 func Strain() strain.Reading {
 	gauge.Lock()

@@ -46,6 +46,8 @@ func govern(ctx context.Context, awaited func() bool) {
 	timer := time.NewTimer(sleep.ToBeat(period))
 	defer timer.Stop()
 	used, usedAt, wideUntil := processorTime(), time.Now(), time.Time{}
+	machine, readings := watchCores(), 0
+	defer machine.close()
 	for {
 		select {
 		case <-ctx.Done():
@@ -58,6 +60,9 @@ func govern(ctx context.Context, awaited func() bool) {
 			before, beforeAt := used, usedAt
 			used, usedAt = processorTime(), time.Now()
 			Woke(usedAt.Sub(due))
+			if readings++; readings%int(time.Second/period) == 0 {
+				noteUse(machine.used())
+			}
 			// A starved process cannot get that share. If all such took more threads, none would gain, so only those do that others wait for.
 			// One that is wide stays so, since it may have been too slow to say that it serves.
 			if (awaited() || runtime.GOMAXPROCS(0) > 1) && Strain().Starved || float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {

@@ -1,4 +1,4 @@
-// Package beat is how a controller comes to renew at the moments that its node asks for.
+// Package beat is how a controller comes to renew, and to write, at the moments that its node asks for.
 package beat
 
 import (

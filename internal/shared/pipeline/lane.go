@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -38,6 +39,9 @@ type lane[T any] struct {
 	oldest   uint64
 	open     int
 	quickest quickest
+	// Routine writes keep to the beat until sharedUntil.
+	beat        beat.Writes
+	sharedUntil time.Time
 }
 
 type message struct {
@@ -138,6 +142,9 @@ func (l *lane[T]) dueAt() (at time.Time, open bool) {
 		if paced := l.pacedUntil(oldest, newest); paced.After(at) {
 			at = paced
 		}
+	}
+	if next := l.nextBeat(); next.After(at) {
+		at = next
 	}
 	if at.Before(l.restUntil) {
 		at = l.restUntil

@@ -3,6 +3,8 @@ package pipeline
 import (
 	"slices"
 	"time"
+
+	"example.com/kestrel/internal/shared/beat"
 )
 
 const (
@@ -39,9 +41,30 @@ func (q *quickest) observe(took time.Duration, now time.Time) {
 // It takes the times at which the oldest and the newest message in flight left.
 func (l *lane[T]) pacedUntil(oldest, newest time.Time) time.Time {
 	delay := newest.Sub(oldest) - min(l.quickest.latest, l.quickest.earlier) - ordinaryDelay
-	urgent := func(o *Operation[T]) bool { return !o.routine() || o.Deadline.Sub(newest) < urgentWithin }
-	if delay <= 0 || l.quickest.renewAt.IsZero() || l.waitingWeight >= fullWeight || slices.ContainsFunc(l.waiting, urgent) {
+	if delay <= 0 || l.quickest.renewAt.IsZero() || !l.canWait(newest) {
 		return newest
 	}
 	return newest.Add(min(delay/gapShare, maxGap))
+}
+
+// canWait reports whether the waiting operations may be gathered with later ones.
+func (l *lane[T]) canWait(from time.Time) bool {
+	urgent := func(o *Operation[T]) bool { return !o.routine() || o.Deadline.Sub(from) < urgentWithin }
+	return l.waitingWeight < fullWeight && !slices.ContainsFunc(l.waiting, urgent)
+}
+
+// Follow takes the beat that came with the answer to a write, for the later writes of its home.
+func (o *Operation[T]) Follow(asked beat.Writes) {
+	if len(o.Places) > 0 {
+		o.lane.beat = beat.Writes{At: asked.At, Period: min(asked.Period, beat.Widest)}
+	}
+}
+
+// nextBeat is the beat on which the waiting operations should leave, or zero if they wait for none.
+func (l *lane[T]) nextBeat() time.Time {
+	since := l.waiting[0].submittedAt
+	if l.beat.Period == 0 || since.After(l.sharedUntil) || !l.canWait(since) {
+		return time.Time{}
+	}
+	return l.beat.Next(since)
 }

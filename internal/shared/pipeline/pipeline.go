@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -121,6 +122,9 @@ func (p *Pipeline[T]) LaunchedAt() time.Time { return p.launchedAt }
 func (p *Pipeline[T]) Submit(o *Operation[T], now time.Time) {
 	p.counter++
 	o.order, o.submittedAt, o.lane = p.counter, now, p.laneOf(o.Home)
+	if o.lane.unfinished > 0 {
+		o.lane.sharedUntil = now.Add(beat.SharedFor)
+	}
 	o.lane.unfinished++
 	p.unfinished++
 	p.unfinishedBytes += o.Bytes

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/strain"
+	"example.com/kestrel/internal/shared/beat"
+	"example.com/kestrel/internal/wire"
+)
+
+// writing is what some seconds of writes took.
+type writing struct {
+	messages int
+	slowest  time.Duration
+}
+
+func (w *writing) put(s scene, c *controller, then func()) {
+	began, op := s.now, c.write(false, c.holdings[0])
+	done := op.done
+	op.done = func(cell int, result *wire.Result) {
+		done(cell, result)
+		require.Equal(s.t, wire.Code_OK, result.Code)
+		w.slowest = max(w.slowest, s.now-began)
+		then()
+	}
+}
+
+// writeSteadily has a near and a far site write to the cell that A1 leads, while some sites are crowded.
+func writeSteadily(t *testing.T, crowded ...string) (w writing) {
+	script(t, func(s scene) {
+		for _, at := range s.at(crowded...) {
+			at.crowding = strain.MostCrowding
+		}
+		var writers []*controller
+		for i, at := range s.at("A2", "C2") {
+			c, record := s.addController(at, &wire.Controller{Name: at.name}, 0), fmt.Sprintf("a/%d", i+1)
+			c.acquire(record, true, "")
+			s.await(grantWithin, "the grant", func() bool { return c.holds(record) })
+			writers = append(writers, c)
+		}
+		for step := range 400 {
+			if step == 100 {
+				w = writing{messages: -s.counts.Messages}
+			}
+			for _, c := range writers {
+				w.put(s, c, func() {})
+			}
+			s.runFor(31 * time.Millisecond)
+		}
+		w.messages += s.counts.Messages
+	})
+	return w
+}
+
+func TestACrowdedEndGathersWritesForOneBeatAtMost(t *testing.T) {
+	roomy := writeSteadily(t)
+	for _, crowded := range [][]string{{"A1"}, {"A2", "C2"}} {
+		got := writeSteadily(t, crowded...)
+		t.Log(roomy, crowded, got)
+		// Each of the 600 writes saves an append and its answer. A simulated node still gives each a frame.
+		require.Less(t, got.messages, roomy.messages-2*600, crowded)
+		require.Less(t, got.slowest, roomy.slowest+beat.Widest+10*time.Millisecond, crowded)
+	}
+}
+
+func TestALoneWriterWaitsForNoBeat(t *testing.T) {
+	slowest := func(crowding int) time.Duration {
+		var w writing
+		script(t, func(s scene) {
+			for _, at := range s.sites {
+				at.crowding = crowding
+			}
+			c, _ := s.owner("A2", 0)
+			var next func()
+			next = func() { c.after(0, func() { w.put(s, c, next) }) }
+			next()
+			s.runFor(20 * time.Second)
+		})
+		return w.slowest
+	}
+	require.Less(t, slowest(strain.MostCrowding), slowest(0)+3*time.Millisecond)
+}
+
+func TestPromisesHoldAsMachinesFillAndEmpty(t *testing.T) {
+	eachSeed(1, 40, func(seed uint64) bool {
+		w := newWorld(seed, nil)
+		w.shape = w.drawShape()
+		var crowd func()
+		crowd = func() {
+			pick(w, w.sites...).crowding = w.random.IntN(strain.MostCrowding + 1)
+			w.after(300*time.Millisecond, crowd)
+		}
+		outcome := w.playAtRandom(func() {
+			w.found()
+			crowd()
+		})
+		return assert.NoError(t, outcome.Err, "seed %d", seed)
+	})
+}
