@@ -47,7 +47,7 @@ type term struct {
 
 // adopt starts a timer again for the homes that have arrived since its last update. Before that it had the
 // adoption, if any, and believed until then.
-func (v *Voter) adopt(t *timer, session lease.Session, a *adoption, believesUntil time.Duration) {
+func (v *Voter) adopt(t *timer, session Session, a *adoption, believesUntil time.Duration) {
 	t.homeCameAt, t.newUntil = v.clock, longAgo
 	// If the timer has missed an earlier arrival or the attachment, that is owed its whole TTL.
 	if v.allow(t, 0); len(session.Arrivals) == 0 || session.ListedSince > max(t.Attachment, t.AdoptedAt) {

@@ -16,14 +16,14 @@ func TestAnOwnerThatArrivesSilentGetsOnlyTheRestOfItsTTL(t *testing.T) {
 	const ttl = 10 * time.Second
 	for spent, left := range map[time.Duration]time.Duration{0: ttl, 4 * time.Second: 6 * time.Second, ttl: grace} {
 		v := NewVoter(0, time.Second, 0)
-		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5, Spent: spent}}}
+		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5, Spent: spent}}}
 		for range 2 {
-			v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+			v.Copy(func(visit func(Session) bool) { visit(session) })
 			require.Equal(t, left, v.timers[1].deadline)
 			require.Equal(t, left, v.timers[1].believesUntil)
 		}
 		session.AdoptedAt, session.Arrivals = 6, append(session.Arrivals, lease.Arrival{Index: 6})
-		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		v.Copy(func(visit func(Session) bool) { visit(session) })
 		require.Equal(t, ttl, v.timers[1].deadline, "another home has arrived")
 	}
 }
@@ -40,14 +40,14 @@ func TestAKnownOwnerThatArrivesSilentKeepsOnlyWhatItWasOwed(t *testing.T) {
 		"after an arrival it had not": {spent: waited, since: 7, left: ttl},
 	} {
 		v := NewVoter(0, time.Second, 0)
-		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, Held: 1}
-		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, Held: 1}
+		v.Copy(func(visit func(Session) bool) { visit(session) })
 		for now := time.Duration(0); now <= waited; now += 50 * time.Millisecond {
 			v.SetTime(now, true)
 		}
 		session.Round, session.AdoptedAt, session.Arrivals, session.ListedSince = 9, 9, []lease.Arrival{{Index: 9, Spent: test.spent}}, test.since
 		for range 2 {
-			v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+			v.Copy(func(visit func(Session) bool) { visit(session) })
 			require.Equal(t, waited+test.left, v.timers[1].deadline, name)
 			require.Equal(t, waited+test.left, v.timers[1].believesUntil, name)
 		}
@@ -67,14 +67,14 @@ func TestSilenceThatIsReportedAfterAnArrivalCountsUnlessTheTimerHasStartedAgain(
 		}, ttl},
 	} {
 		v := NewVoter(0, time.Second, 0)
-		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5}}}
-		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5}}}
+		v.Copy(func(visit func(Session) bool) { visit(session) })
 		for now := time.Duration(0); now <= waited; now += 50 * time.Millisecond {
 			v.SetTime(now, true)
 		}
 		test.meanwhile(v)
 		session.Arrivals = []lease.Arrival{{Index: 5, Spent: ttl}}
-		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		v.Copy(func(visit func(Session) bool) { visit(session) })
 		require.Equal(t, waited+test.left, v.timers[1].deadline, name)
 		require.Equal(t, waited+test.left, v.timers[1].believesUntil, name)
 	}
@@ -84,11 +84,11 @@ func TestASilentOwnerIsOwedNothingForThePauseOfItsNewCell(t *testing.T) {
 	const ttl, paused = 10 * time.Second, 6 * time.Second
 	for spent, left := range map[time.Duration]time.Duration{0: ttl, time.Second: ttl - time.Second, ttl: ttl - paused} {
 		v := NewVoter(0, time.Second, 0)
-		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5}
-		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5}
+		v.Copy(func(visit func(Session) bool) { visit(session) })
 		v.SetTime(paused, true)
 		session.AdoptedAt, session.ArrivedAt, session.Arrivals = 9, 9, []lease.Arrival{{Index: 9, Spent: spent}}
-		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		v.Copy(func(visit func(Session) bool) { visit(session) })
 		require.Equal(t, left, v.timers[1].deadline-v.clock)
 		require.Equal(t, left, v.timers[1].believesUntil-v.now)
 	}
@@ -99,8 +99,8 @@ func TestATimerOutlastsEveryBeliefAndNoMoreWhateverArrives(t *testing.T) {
 	const ttl = 10 * time.Second
 	for seed := range uint64(2000) {
 		random, v := rand.New(rand.NewPCG(seed, 0)), NewVoter(0, time.Second, 0)
-		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5, Held: 1}
-		look := func() { v.Copy(func(visit func(lease.Session) bool) { visit(session) }) }
+		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5, Held: 1}
+		look := func() { v.Copy(func(visit func(Session) bool) { visit(session) }) }
 		look()
 		var frozenAt []time.Duration
 		var sequence uint64
@@ -145,7 +145,7 @@ func TestATimerOutlastsEveryBeliefAndNoMoreWhateverArrives(t *testing.T) {
 
 func TestARenewalThatHasWaitedOutAPauseStartsNoLongTTLAgain(t *testing.T) {
 	const ttl, paused = 10 * time.Second, 6 * time.Second
-	v := &testVoter{NewVoter(0, lag, 0), lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5, Held: 1}}
+	v := &testVoter{NewVoter(0, lag, 0), Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5, Held: 1}}
 	v.sync()
 	v.pass(2*time.Second, true)
 	require.True(t, v.acknowledges(1))
@@ -164,7 +164,7 @@ func TestAHomeThatArrivedJustBeforeAPauseKeepsNoSilentOwnerForLonger(t *testing.
 	const ttl, paused = 10 * time.Second, 6 * time.Second
 	for _, renewalWaited := range []bool{false, true} {
 		first := lease.Arrival{Home: "first", Index: 5}
-		v := &testVoter{NewVoter(0, lag, 0), lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, Held: 1, Arrivals: []lease.Arrival{first}}}
+		v := &testVoter{NewVoter(0, lag, 0), Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, Held: 1, Arrivals: []lease.Arrival{first}}}
 		v.sync()
 		if v.SetTime(paused, false); renewalWaited {
 			require.False(t, v.acknowledges(1))

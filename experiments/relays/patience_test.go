@@ -16,7 +16,7 @@ import (
 // crowd is a voter with sessions 1 to 8 in one region, and 9 to 16 in another.
 type crowd struct {
 	*Voter
-	sessions []lease.Session
+	sessions []Session
 	sequence uint64
 }
 
@@ -32,7 +32,7 @@ var firstRegion = []uint64{1, 2, 3, 4, 5, 6, 7, 8}
 func startCrowd(sessionTTL time.Duration) *crowd {
 	c := &crowd{Voter: NewVoter(0, lag, 0)}
 	for id := range lease.SessionID(16) {
-		c.sessions = append(c.sessions, lease.Session{ID: id + 1, TTL: sessionTTL, Attachment: 5, Round: 5})
+		c.sessions = append(c.sessions, Session{ID: id + 1, TTL: sessionTTL, Attachment: 5, Round: 5})
 	}
 	c.Witnesses(maps.All(map[string]time.Duration{"first": 0, "second": 0}))
 	c.run(2*grace, allBut())

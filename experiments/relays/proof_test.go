@@ -9,7 +9,6 @@ import (
 
 	"example.com/kestrel/experiments/relays/wire"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -137,7 +136,7 @@ func TestBlipsDoNotTakeASilencePastTheBound(t *testing.T) {
 }
 
 func TestAWarningBindsTheVoterAndOutlivesItsRestart(t *testing.T) {
-	session := lease.Session{ID: 1, TTL: limits.MaximumTTL, Attachment: 5, Round: 5}
+	session := Session{ID: 1, TTL: limits.MaximumTTL, Attachment: 5, Round: 5}
 	start := func() *testVoter {
 		v := &testVoter{NewVoter(5, lag, 0), session}
 		v.sync()

@@ -49,7 +49,7 @@ type heldRoll struct {
 }
 
 type timer struct {
-	lease.Session
+	Session
 	// sequence is that of the last renewal that was taken, and latest of the newest that was heard.
 	sequence, latest uint64
 	// These are on the voter's clock. No acknowledgement of this voter's extends a belief past
@@ -174,13 +174,13 @@ func (v *Voter) allow(t *timer, more time.Duration) {
 }
 
 // Copy brings the voter's sessions up to date with all that the cell has, in the order of their IDs.
-func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
+func (v *Voter) Copy(sessions func(visit func(Session) bool)) {
 	for _, t := range v.order {
 		t.dropped = true
 	}
 	before := v.order
 	v.order = make([]*timer, 0, len(before))
-	sessions(func(session lease.Session) bool {
+	sessions(func(session Session) bool {
 		v.order = append(v.order, v.update(session))
 		return true
 	})
@@ -191,7 +191,7 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 	}
 }
 
-func (v *Voter) update(session lease.Session) *timer {
+func (v *Voter) update(session Session) *timer {
 	t := v.timers[session.ID]
 	owed := longAgo
 	if t != nil && t.Attachment == session.Attachment {

@@ -20,16 +20,16 @@ const (
 // testVoter times the one session that it holds.
 type testVoter struct {
 	*Voter
-	session lease.Session
+	session Session
 }
 
 // sync copies the session as it is now to the voter.
 func (v *testVoter) sync() {
-	v.Copy(func(visit func(lease.Session) bool) { visit(v.session) })
+	v.Copy(func(visit func(Session) bool) { visit(v.session) })
 }
 
 func startVoter(known uint64) *testVoter {
-	v := &testVoter{NewVoter(known, lag, 0), lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5}}
+	v := &testVoter{NewVoter(known, lag, 0), Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5}}
 	v.sync()
 	return v
 }

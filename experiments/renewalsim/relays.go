@@ -6,6 +6,7 @@ import (
 	"example.com/kestrel/experiments/relays"
 	"example.com/kestrel/experiments/relays/wire"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/lease"
 )
 
 // relayed is a site as the relays see it.
@@ -23,7 +24,7 @@ func (s relayed) ToVoter(site string, envelope *wire.Envelope) {
 		to.voters[id].SetTime(s.fleet.Now, true)
 		if cell := s.fleet.cells[id]; to.copied[id] != cell.position {
 			to.copied[id] = cell.position
-			to.voters[id].Copy(cell.Sessions)
+			to.voters[id].Copy(cell.relayedSessions)
 		}
 		ack := &wire.DigestAck{Cell: envelope.Group, View: s.fleet.Age, Quorum: quorum, Applied: s.fleet.cells[id].position, Relayed: envelope.Digest.Relayed}
 		to.voters[id].Hear(strconv.Itoa(s.region), envelope.Digest, true, ack, func(part *wire.DigestAck) { relayed{to}.ToNode(s.Name, &wire.RenewalMessage{Ack: part}) })
@@ -46,5 +47,13 @@ func (s relayed) ToNode(site string, message *wire.RenewalMessage) {
 				s.fleet.Confirmed(confirmation)
 			}
 		}
+	})
+}
+
+func (c *Cell) relayedSessions(visit func(relays.Session) bool) {
+	c.Sessions(func(s lease.Session) bool {
+		return visit(relays.Session{
+			ID: s.ID, TTL: s.TTL, Attachment: s.Attachment, Round: s.Round, Newest: s.Newest, Barrier: s.Barrier, ListedSince: s.ListedSince,
+		})
 	})
 }

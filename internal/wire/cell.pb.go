@@ -363,7 +363,7 @@ type Command struct {
 	// The rest is proposed only by the cell's own replicas.
 	Expire []*SessionRound `protobuf:"bytes,2,rep,name=expire,proto3" json:"expire,omitempty"`
 	Keep   []*SessionRound `protobuf:"bytes,3,rep,name=keep,proto3" json:"keep,omitempty"`
-	// Voids every report of silence made so far.
+	// Voids every expiry under way. Only logs from before release 0.6.0 have it, or `keep`.
 	KeepAll bool      `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
 	Deal    *Deal     `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
 	Recalls []*Recall `protobuf:"bytes,6,rep,name=recalls,proto3" json:"recalls,omitempty"`

@@ -139,7 +139,6 @@ func (s *State) welcome(h *home, moved *wire.MovedSession) {
 	if c == nil {
 		c = s.admit(id, moved.Controller, moved.Identity)
 		s.adopt(c, h, true)
-		c.arrivedAt = s.index
 	}
 	if moved.Draining && !c.DrainHeard {
 		c.Draining, c.OffDuty, c.Successor, c.Chosen = true, false, moved.Successor, moved.Chosen

@@ -104,10 +104,10 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 	s.changed[homeTopic(h.Name)] = struct{}{}
 }
 
-// serve brings parked claims to life. Their sessions start a new round and a new timer here: a
+// serve brings parked claims to life. Their sessions start a new round here, and get a permit: a
 // controller may still believe in a lease on the word of the cell that froze it. After a thaw that
-// cell is this one, so a session that stayed attached keeps its timer. So does one that only waits
-// in this home and holds records of another, which a new timer would keep from their heirs.
+// cell is this one, so a session that stayed attached needs none. Nor does one that only waits
+// in this home and holds records of another, which a new permit would keep from their heirs.
 func (s *State) serve(h *home) {
 	thawing := h.Phase == wire.HomeState_FROZEN
 	revive := func(parked *wire.Claim, owns bool) claim {
@@ -123,10 +123,6 @@ func (s *State) serve(h *home) {
 		if !stayed {
 			s.adopt(c, h, false)
 			c.Round = s.index
-			// A session that holds or awaits a lease here has no need to find the way.
-			if c.records.Len()+len(c.waits) == 0 {
-				c.arrivedAt = s.index
-			}
 		}
 		s.unsaved.session(c.id)
 		return claim{c, parked.Acquire}

@@ -44,7 +44,7 @@ func TestThawRestartsOnlyTheTimersOfSessionsThatLeft(t *testing.T) {
 	require.Equal(t, c.last, left.AdoptedAt)
 }
 
-func TestOnlyASessionWithoutLeasesHereMustFindItsWay(t *testing.T) {
+func TestAHomeThatArrivesAdoptsKnownSessionsAndNewOnes(t *testing.T) {
 	from, to := newCell(t), emptyCell(t)
 	to.ids = 1000
 	to.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: "g"}}})
@@ -54,9 +54,9 @@ func TestOnlyASessionWithoutLeasesHereMustFindItsWay(t *testing.T) {
 	from.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	answer, _ := from.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
 	to.ok(moveStep(wire.MoveStep_INSTALL, 1, answer.Page))
-	for id, arrivedAt := range map[SessionID]uint64{1: 0, 2: to.last} {
+	for _, id := range []SessionID{1, 2} {
 		session, _ := to.Session(id)
-		require.Equal(t, [2]uint64{to.last, arrivedAt}, [2]uint64{session.AdoptedAt, session.ArrivedAt})
+		require.Equal(t, to.last, session.AdoptedAt)
 	}
 
 	// A voter that learns of the move from a snapshot must restart the timers too.

@@ -170,12 +170,10 @@ func (s *State) link(r *record) {
 		return
 	}
 	if owner := r.owner.session; owner != nil {
-		s.engage(owner)
 		owner.records.ReplaceOrInsert(r)
 		owner.count(r, 1)
 	}
 	for _, waiter := range r.queue {
-		s.engage(waiter.session)
 		waiter.waits[r] = struct{}{}
 	}
 	if r.pool != "" {

@@ -38,9 +38,8 @@ type session struct {
 	// notices is the stream's, oldest first, and noticeBytes their size.
 	notices     []*wire.SavedSession_Notice
 	noticeBytes int
-	// adoptedAt is the log index at which the session last gained leases from a moving home, and
-	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
-	adoptedAt, arrivedAt uint64
+	// adoptedAt is the log index at which the session last gained leases from a moving home. It is not saved.
+	adoptedAt uint64
 	// arrivals and listedSince are as in Session. They are not saved either.
 	arrivals    []Arrival
 	listedSince uint64
@@ -91,15 +90,6 @@ func (c *session) room() int {
 		return 0
 	}
 	return max(0, int(c.Capacity)-c.inherited)
-}
-
-func (c *session) idle() bool { return c.held+len(c.waits) == 0 }
-
-// engage comes before a session holds or awaits a record.
-func (s *State) engage(c *session) {
-	if c.idle() {
-		s.unsaved.copiedIn = 0
-	}
 }
 
 func (c *session) count(r *record, delta int) {
@@ -217,7 +207,7 @@ func (s *State) register(c *session) {
 	s.attached = slices.Insert(s.attached, i, c)
 }
 
-// round numbers the reports of silence that count against a session.
+// round is the log index of the last event that voided the expiries under way.
 func (s *State) round(c *session) uint64 { return max(c.Round, s.saved.Round) }
 
 // inRound returns the session unless it has ended or been kept since the round.
@@ -287,22 +277,20 @@ type Session struct {
 	TTL  time.Duration
 	Site string
 	Pool string
-	// Attachment, Round, AdoptedAt and ArrivedAt are log indexes; Newest and Barrier are stream positions.
-	Attachment, Round, AdoptedAt, ArrivedAt, Newest, Barrier uint64
+	// Attachment, Round and AdoptedAt are log indexes; Newest and Barrier are stream positions.
+	Attachment, Round, AdoptedAt, Newest, Barrier uint64
 	// Touched is the log index of its last touch.
 	Touched    uint64
 	Held, Room int
-	// Idle says that it holds and awaits nothing.
-	Idle bool
-	// Arrivals has, oldest first, all that has started its timer after the log index ListedSince.
+	// Arrivals has, oldest first, the homes that have brought it permits after the log index ListedSince.
 	Arrivals    []Arrival
 	ListedSince uint64
 }
 
 func (s *State) describeSession(c *session) Session {
 	d := c.described
-	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
-	d.Held, d.Room, d.Idle, d.Arrivals, d.ListedSince = c.held, c.room(), c.idle(), c.arrivals, c.listedSince
+	d.Round, d.AdoptedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.Newest, c.Barrier
+	d.Held, d.Room, d.Arrivals, d.ListedSince = c.held, c.room(), c.arrivals, c.listedSince
 	d.Touched = c.Touched
 	return d
 }
@@ -324,8 +312,7 @@ func (s *State) Sessions(visit func(Session) bool) {
 	}
 }
 
-// TakeSessionsChanged reports whether the sessions may differ from the last call, Held, Room and
-// falling idle aside.
+// TakeSessionsChanged reports whether the sessions may differ from the last call, Held, Room and Touched aside.
 func (s *State) TakeSessionsChanged() bool {
 	changed := s.unsaved.copiedIn != s.saved.Round+1
 	s.unsaved.copiedIn = s.saved.Round + 1

@@ -43,7 +43,7 @@ func (r *Replica) swapVoters(called uint64) {
 	case !reseats && !r.callVoters(next.voters, called):
 	case reseats && len(next.voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):
 	default:
-		r.steering.joinedAt = r.now
+		r.steering.joined = true
 		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, next.changes, &wire.Membership{Runs: r.newcomers(next)})
 	}
 }

@@ -143,10 +143,11 @@ func TestReseatingPutsOffNoExpiry(t *testing.T) {
 		owner, _ := s.owner("B2", 6*time.Second)
 		waiter := s.waiter("C2")
 		owner.die()
+		died := s.now
 		s.powerCut(s.byName["D1"])
 		s.await(4*time.Second, "D1 to vote", func() bool { return s.byName["D1"].working(0) && len(s.cell.halves()) == 1 })
 		require.Zero(t, s.counts.Expiries)
-		s.await(4*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
+		s.await(died+6200*time.Millisecond-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
 	})
 }
 

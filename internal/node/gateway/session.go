@@ -29,7 +29,7 @@ type link struct {
 	attachment, goneAt uint64
 	// attaching counts the operations in flight that may make an attachment.
 	attaching int
-	// followed and holds are what the node's renewer has been told.
+	// followed and holds are what the node's holder of permits has been told.
 	followed, holds bool
 	usedAt          time.Time
 	// carried says that the attachment is only the client's word so far, and claimed that by that word
@@ -104,7 +104,7 @@ type session struct {
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
 	briefRepeats      bool
-	// owing is the cells whose events the node's renewer has been told are overdue.
+	// owing is the cells whose events the node's holder of permits has been told are overdue.
 	owing []group.ID
 	// blocked is the cells in which it earned no permit at its last renewal, as its client names them.
 	blocked []uint64

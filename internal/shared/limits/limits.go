@@ -32,7 +32,7 @@ const (
 	RequestTimeout = 14 * time.Second
 )
 
-// LongTTL is the longest for which a cell lets a session that is cut off have just its TTL, and not the most that any can have.
+// LongTTL is the longest for which a stalled client counts on being ended after just its TTL.
 const LongTTL = 5 * time.Second
 
 // MostHold is how much sooner than its TTL a session's records may start on their way to its heirs.
