@@ -34,6 +34,8 @@ type Options struct {
 	// Loss is the share of packets dropped between regions.
 	Loss   float64
 	Jitter time.Duration
+	// SiteRoundTrip, unless zero, parts the sites of a region, and makes loss and jitter apply between them too.
+	SiteRoundTrip time.Duration
 	// SiteBandwidth, unless zero, limits what each node sends to all the others.
 	SiteBandwidth testnet.Bandwidth
 	// SiteLimits hold each node, with any process of its own.
@@ -80,7 +82,7 @@ func (o Options) Validate() error {
 	switch {
 	case !(o.Loss >= 0 && o.Loss < 1):
 		return fmt.Errorf("a loss of %v is not a fraction below 1", o.Loss)
-	case min(o.Jitter, o.Warmup, o.FaultFor) < 0 || o.Calm <= 0:
+	case min(o.Jitter, o.SiteRoundTrip, o.Warmup, o.FaultFor) < 0 || o.Calm <= 0:
 		return errors.New("no time may be negative, and the calm must last")
 	case o.SiteLimits.CPU != 0 && !(o.SiteLimits.CPU >= confine.LeastCPU && o.SiteLimits.CPU <= mostCores):
 		return fmt.Errorf("a node's share of the CPU is from %v to %v cores, not %v", confine.LeastCPU, mostCores, o.SiteLimits.CPU)

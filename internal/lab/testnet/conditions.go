@@ -10,6 +10,8 @@ type conditions struct {
 	RoundTrips Matrix
 	Loss       float64
 	Jitter     time.Duration
+	// SiteRoundTrip is that between two sites of a region, once they are separated.
+	SiteRoundTrip time.Duration
 	faults
 }
 
@@ -34,9 +36,9 @@ type endpoint struct {
 // whereas those that it had already sent arrive.
 func (f *faults) down(e endpoint) bool { return f.Dark[e.region] || f.Isolated[e.addr] }
 
-// blocks says whether a packet is dropped as it sets out. Traffic inside a region reaches the
-// router only when a routing rule sent it there to be dropped.
-func (f *faults) blocks(from, to endpoint) bool {
-	return from.region == to.region || f.down(from) || f.down(to) ||
-		f.RegionCuts[from.region]&(1<<to.region) != 0 || f.SiteCuts[from.addr][to.addr]
+// blocks says whether a packet is dropped as it sets out. Unless sites are separated, traffic inside a
+// region reaches the router only when a routing rule sent it there to be dropped.
+func (c *conditions) blocks(from, to endpoint) bool {
+	return from.region == to.region && c.SiteRoundTrip == 0 || c.down(from) || c.down(to) ||
+		c.RegionCuts[from.region]&(1<<to.region) != 0 || c.SiteCuts[from.addr][to.addr]
 }

@@ -1,6 +1,10 @@
 package testnet
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"time"
+)
 
 // SetRoundTrips changes the delays. A packet takes half of the entry in its source's row, so the two
 // directions may differ. Packets that are on their way keep their time, and may be overtaken.
@@ -14,5 +18,18 @@ func (n *Network) SetRoundTrips(roundTrips Matrix) error {
 	return n.change(func(c *conditions) error {
 		c.RoundTrips = roundTrips
 		return nil
+	})
+}
+
+// SeparateSites sends what the sites of a region exchange through the router too, with this round trip, and the same loss and
+// jitter as between regions. That costs processor time, and a dark region's sites no longer reach each other.
+// Call it once, before any traffic.
+func (n *Network) SeparateSites(roundTrip time.Duration) error {
+	return n.change(func(c *conditions) (err error) {
+		c.SiteRoundTrip = roundTrip
+		for region, space := range n.regions {
+			err = errors.Join(err, space.separate(sitesOf(region)))
+		}
+		return err
 	})
 }

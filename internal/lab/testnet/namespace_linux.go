@@ -27,10 +27,11 @@ const (
 // so that traffic between two sites of one region can be diverted to the router. A blackhole
 // route would be simpler, but it fails the send, and a real fault does not.
 const (
-	priorityExempt = 10
-	priorityDivert = 20
-	priorityLocal  = 30
-	tableRouter    = 100
+	priorityExempt   = 10
+	priorityDivert   = 20
+	prioritySeparate = 25
+	priorityLocal    = 30
+	tableRouter      = 100
 )
 
 // namespace is one region: all its addresses on the loopback device, and a TUN device for the rest.
@@ -161,6 +162,18 @@ func switchThread(move func() error) (leave func(), err error) {
 // divert sends traffic inside the region to the router, which drops it.
 func (s *namespace) divert(from, to netip.Prefix) error {
 	return s.addRule(newRule(priorityDivert, tableRouter), from, to)
+}
+
+// separate sends all traffic between some addresses of the region to the router, and takes it back from there.
+func (s *namespace) separate(sites netip.Prefix) error {
+	leave, err := s.enter()
+	if err != nil {
+		return err
+	}
+	defer leave()
+	rule := newRule(prioritySeparate, tableRouter)
+	rule.Src, rule.Dst, rule.IifName = ipNet(sites), ipNet(sites), "lo"
+	return errors.Join(os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/accept_local", []byte("1"), 0), s.netlink.RuleAdd(rule))
 }
 
 // exempt keeps traffic from being diverted.

@@ -19,6 +19,7 @@ func newNamespace(int, int) (*namespace, error)            { return nil, ErrUnav
 func (*namespace) enter() (func(), error)                  { return nil, ErrUnavailable }
 func (*namespace) divert(_, _ netip.Prefix) error          { return ErrUnavailable }
 func (*namespace) exempt(_, _ netip.Prefix) error          { return ErrUnavailable }
+func (*namespace) separate(netip.Prefix) error             { return ErrUnavailable }
 func (*namespace) clearRules() error                       { return ErrUnavailable }
 func (*namespace) dropped() (uint64, error)                { return 0, ErrUnavailable }
 func (*namespace) limit(int, netip.Addr, Bandwidth) error  { return ErrUnavailable }

@@ -151,6 +151,9 @@ func (w *worker) route(packet frame) {
 
 func (w *worker) dueTick(c *conditions, packet frame, region int) int64 {
 	roundTrip := c.RoundTrips[w.region][region] + rand.N(c.Jitter+1)
+	if region == w.region {
+		roundTrip += c.SiteRoundTrip
+	}
 	// The packet waited up to a tick to be read, and rounding down takes up to a tick off.
 	due := int64((w.now() + roundTrip/2) / tick)
 	if c.Jitter > 0 && packet.isTCP() {
