@@ -128,17 +128,38 @@ func (n *Node) tryFileAddresses(turn int) {
 
 // takeTopology lets maps overrule the topology file, unless they are from before the site was added, or before the file.
 func (n *Node) takeTopology(atlas directory.Atlas) {
-	old := n.Topology()
-	if site, _ := atlas.Site(n.Site.Name); site != nil && atlas.Complete() {
-		fleet := atlas.Topology(old)
-		if n.origin.outgrown(atlas) {
-			fleet = n.origin.file
-		}
-		if fleet.Settings != old.Settings || !reflect.DeepEqual(fleet.Regions, old.Regions) {
-			n.SetTopology(fleet)
-			n.Log.Info("topology taken from the directory", "regions", len(fleet.Regions), "sites", fleet.SiteCount())
+	if site, _ := atlas.Site(n.Site.Name); site == nil || !atlas.Complete() {
+		return
+	}
+	old, fleet := n.Topology(), n.origin.file
+	if !n.origin.outgrown(atlas) {
+		fleet = n.mapped.of(atlas, old)
+	}
+	if !sameTopology(fleet, old) {
+		n.SetTopology(fleet)
+		n.Log.Info("topology taken from the directory", "regions", len(fleet.Regions), "sites", fleet.SiteCount())
+	}
+}
+
+func sameTopology(a, b *topology.Topology) bool {
+	return a == b || a.Settings == b.Settings && reflect.DeepEqual(a.Regions, b.Regions)
+}
+
+// mappedFleet is the topology of the latest atlas. Most changes to a map are to voters, and leave it as it is.
+type mappedFleet struct {
+	atlas directory.Atlas
+	fleet *topology.Topology
+}
+
+// of returns an atlas's topology, which is the one in use if they are alike.
+func (m *mappedFleet) of(atlas directory.Atlas, inUse *topology.Topology) *topology.Topology {
+	if m.fleet != inUse || !atlas.SameFleet(m.atlas) {
+		if m.fleet = atlas.Topology(inUse); sameTopology(m.fleet, inUse) {
+			m.fleet = inUse
 		}
 	}
+	m.atlas = atlas
+	return m.fleet
 }
 
 // startDirectory founds a new cluster's replicas, and starts the gossip of maps and the steward.

@@ -83,6 +83,7 @@ type Node struct {
 	checks     []readinessCheck
 	genesis    *steward.Genesis
 	origin     origin
+	mapped     mappedFleet
 	topology   atomic.Pointer[topology.Topology]
 }
 

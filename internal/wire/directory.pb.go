@@ -1365,6 +1365,102 @@ func (x *SavedMaps) GetClusterId() string {
 	return ""
 }
 
+// MapPatch turns one version of a map into a later one.
+type MapPatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The earlier version.
+	Base uint64 `protobuf:"varint,1,opt,name=base,proto3" json:"base,omitempty"`
+	// The later map, with only the changed entries of the four lists below.
+	Changed  *Map           `protobuf:"bytes,2,opt,name=changed,proto3" json:"changed,omitempty"`
+	Quorums  *MapPatch_List `protobuf:"bytes,3,opt,name=quorums,proto3" json:"quorums,omitempty"`
+	Homes    *MapPatch_List `protobuf:"bytes,4,opt,name=homes,proto3" json:"homes,omitempty"`
+	Sites    *MapPatch_List `protobuf:"bytes,5,opt,name=sites,proto3" json:"sites,omitempty"`
+	Charters *MapPatch_List `protobuf:"bytes,6,opt,name=charters,proto3" json:"charters,omitempty"`
+	// Of the whole later map.
+	Checksum      uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapPatch) Reset() {
+	*x = MapPatch{}
+	mi := &file_wire_directory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapPatch) ProtoMessage() {}
+
+func (x *MapPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapPatch.ProtoReflect.Descriptor instead.
+func (*MapPatch) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MapPatch) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *MapPatch) GetChanged() *Map {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *MapPatch) GetQuorums() *MapPatch_List {
+	if x != nil {
+		return x.Quorums
+	}
+	return nil
+}
+
+func (x *MapPatch) GetHomes() *MapPatch_List {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+func (x *MapPatch) GetSites() *MapPatch_List {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *MapPatch) GetCharters() *MapPatch_List {
+	if x != nil {
+		return x.Charters
+	}
+	return nil
+}
+
+func (x *MapPatch) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // DirectoryMessage is the payload of every message between the directories of two nodes.
 type DirectoryMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1373,10 +1469,13 @@ type DirectoryMessage struct {
 	// Whether the versions answer the receiver's, and so get no answer.
 	Answer bool `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The groups whose maps the sender wants.
-	Want  []uint64 `protobuf:"varint,3,rep,packed,name=want,proto3" json:"want,omitempty"`
-	Maps  []*Map   `protobuf:"bytes,4,rep,name=maps,proto3" json:"maps,omitempty"`
-	Probe *Probe   `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
-	Echo  *Echo    `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
+	Want []uint64 `protobuf:"varint,3,rep,packed,name=want,proto3" json:"want,omitempty"`
+	Maps []*Map   `protobuf:"bytes,4,rep,name=maps,proto3" json:"maps,omitempty"`
+	// The versions that the sender has of wanted maps for which patches will do, by group.
+	Bases   map[uint64]uint64 `protobuf:"bytes,13,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Patches []*MapPatch       `protobuf:"bytes,14,rep,name=patches,proto3" json:"patches,omitempty"`
+	Probe   *Probe            `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	Echo    *Echo             `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
 	// A home of this cell is about to be frozen.
 	Moving uint64 `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
 	// The receiver will soon send a moving home to these sites: in a request, and in its log.
@@ -1399,7 +1498,7 @@ type DirectoryMessage struct {
 
 func (x *DirectoryMessage) Reset() {
 	*x = DirectoryMessage{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1510,7 @@ func (x *DirectoryMessage) String() string {
 func (*DirectoryMessage) ProtoMessage() {}
 
 func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1523,7 @@ func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMessage.ProtoReflect.Descriptor instead.
 func (*DirectoryMessage) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DirectoryMessage) GetVersions() map[uint64]uint64 {
@@ -1451,6 +1550,20 @@ func (x *DirectoryMessage) GetWant() []uint64 {
 func (x *DirectoryMessage) GetMaps() []*Map {
 	if x != nil {
 		return x.Maps
+	}
+	return nil
+}
+
+func (x *DirectoryMessage) GetBases() map[uint64]uint64 {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *DirectoryMessage) GetPatches() []*MapPatch {
+	if x != nil {
+		return x.Patches
 	}
 	return nil
 }
@@ -1552,7 +1665,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1677,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1690,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1651,7 +1764,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1776,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1789,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{14}
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Echo) GetId() uint64 {
@@ -1752,7 +1865,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1877,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,6 +1907,59 @@ func (x *RegionEntry_RoundTrip) GetNanoseconds() int64 {
 	return 0
 }
 
+// List says how long one of the later map's lists is, and where its changed entries go.
+type MapPatch_List struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Length        uint32                 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
+	Places        []uint32               `protobuf:"varint,2,rep,packed,name=places,proto3" json:"places,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapPatch_List) Reset() {
+	*x = MapPatch_List{}
+	mi := &file_wire_directory_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapPatch_List) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapPatch_List) ProtoMessage() {}
+
+func (x *MapPatch_List) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapPatch_List.ProtoReflect.Descriptor instead.
+func (*MapPatch_List) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *MapPatch_List) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *MapPatch_List) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 // Room is the site's free disk, and how much of that must stay free.
 type Echo_Room struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1807,7 +1973,7 @@ type Echo_Room struct {
 
 func (x *Echo_Room) Reset() {
 	*x = Echo_Room{}
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1985,7 @@ func (x *Echo_Room) String() string {
 func (*Echo_Room) ProtoMessage() {}
 
 func (x *Echo_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1998,7 @@ func (x *Echo_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo_Room.ProtoReflect.Descriptor instead.
 func (*Echo_Room) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{14, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Echo_Room) GetFree() int64 {
@@ -1988,12 +2154,25 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04maps\x18\x02 \x03(\fR\x04maps\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xd9\x04\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xf5\x02\n" +
+	"\bMapPatch\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\x04R\x04base\x12+\n" +
+	"\achanged\x18\x02 \x01(\v2\x11.kestrel.wire.MapR\achanged\x125\n" +
+	"\aquorums\x18\x03 \x01(\v2\x1b.kestrel.wire.MapPatch.ListR\aquorums\x121\n" +
+	"\x05homes\x18\x04 \x01(\v2\x1b.kestrel.wire.MapPatch.ListR\x05homes\x121\n" +
+	"\x05sites\x18\x05 \x01(\v2\x1b.kestrel.wire.MapPatch.ListR\x05sites\x127\n" +
+	"\bcharters\x18\x06 \x01(\v2\x1b.kestrel.wire.MapPatch.ListR\bcharters\x12\x1a\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\x1a6\n" +
+	"\x04List\x12\x16\n" +
+	"\x06length\x18\x01 \x01(\rR\x06length\x12\x16\n" +
+	"\x06places\x18\x02 \x03(\rR\x06places\"\x86\x06\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +
 	"\x04want\x18\x03 \x03(\x04R\x04want\x12%\n" +
-	"\x04maps\x18\x04 \x03(\v2\x11.kestrel.wire.MapR\x04maps\x12)\n" +
+	"\x04maps\x18\x04 \x03(\v2\x11.kestrel.wire.MapR\x04maps\x12?\n" +
+	"\x05bases\x18\r \x03(\v2).kestrel.wire.DirectoryMessage.BasesEntryR\x05bases\x120\n" +
+	"\apatches\x18\x0e \x03(\v2\x16.kestrel.wire.MapPatchR\apatches\x12)\n" +
 	"\x05probe\x18\x05 \x01(\v2\x13.kestrel.wire.ProbeR\x05probe\x12&\n" +
 	"\x04echo\x18\x06 \x01(\v2\x12.kestrel.wire.EchoR\x04echo\x12\x16\n" +
 	"\x06moving\x18\a \x01(\x04R\x06moving\x12#\n" +
@@ -2007,6 +2186,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10want_revocations\x18[ \x01(\bR\x0fwantRevocations\x12 \n" +
 	"\vrevocations\x18\\ \x01(\fR\vrevocations\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbf\x01\n" +
 	"\x05Probe\x12\x0e\n" +
@@ -2045,7 +2228,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -2062,13 +2245,16 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Change)(nil),                // 12: kestrel.wire.Change
 	(*ChangeResult)(nil),          // 13: kestrel.wire.ChangeResult
 	(*SavedMaps)(nil),             // 14: kestrel.wire.SavedMaps
-	(*DirectoryMessage)(nil),      // 15: kestrel.wire.DirectoryMessage
-	(*Probe)(nil),                 // 16: kestrel.wire.Probe
-	(*Echo)(nil),                  // 17: kestrel.wire.Echo
-	(*RegionEntry_RoundTrip)(nil), // 18: kestrel.wire.RegionEntry.RoundTrip
-	nil,                           // 19: kestrel.wire.DirectoryMessage.VersionsEntry
-	(*Echo_Room)(nil),             // 20: kestrel.wire.Echo.Room
-	(*ReplicaStatus)(nil),         // 21: kestrel.wire.ReplicaStatus
+	(*MapPatch)(nil),              // 15: kestrel.wire.MapPatch
+	(*DirectoryMessage)(nil),      // 16: kestrel.wire.DirectoryMessage
+	(*Probe)(nil),                 // 17: kestrel.wire.Probe
+	(*Echo)(nil),                  // 18: kestrel.wire.Echo
+	(*RegionEntry_RoundTrip)(nil), // 19: kestrel.wire.RegionEntry.RoundTrip
+	(*MapPatch_List)(nil),         // 20: kestrel.wire.MapPatch.List
+	nil,                           // 21: kestrel.wire.DirectoryMessage.VersionsEntry
+	nil,                           // 22: kestrel.wire.DirectoryMessage.BasesEntry
+	(*Echo_Room)(nil),             // 23: kestrel.wire.Echo.Room
+	(*ReplicaStatus)(nil),         // 24: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -2083,7 +2269,7 @@ var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 9: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
 	3,  // 10: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
 	0,  // 11: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	18, // 12: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	19, // 12: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
 	1,  // 13: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
 	7,  // 14: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
 	8,  // 15: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
@@ -2095,18 +2281,25 @@ var file_wire_directory_proto_depIdxs = []int32{
 	5,  // 21: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
 	4,  // 22: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
 	2,  // 23: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	19, // 24: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	3,  // 25: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	16, // 26: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	17, // 27: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 28: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	21, // 29: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	20, // 30: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	3,  // 24: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
+	20, // 25: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
+	20, // 26: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
+	20, // 27: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
+	20, // 28: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
+	21, // 29: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	3,  // 30: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	22, // 31: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
+	15, // 32: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
+	17, // 33: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	18, // 34: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 35: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	24, // 36: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	23, // 37: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -2121,7 +2314,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

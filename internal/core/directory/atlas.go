@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -198,6 +200,13 @@ func (a Atlas) regionOf(cell group.ID, m *wire.Map) (region *wire.RegionEntry, a
 // Topology is the fleet that a complete atlas describes. What maps do not hold comes from base.
 func (a Atlas) Topology(base *topology.Topology) *topology.Topology {
 	return a.topology(base, func(*wire.RegionEntry, *wire.SiteEntry) bool { return true })
+}
+
+// SameFleet reports whether two complete atlases surely describe the same topology. It is quick, and knows only of entries that they share.
+func (a Atlas) SameFleet(other Atlas) bool {
+	sameRoot := proto.Equal(a.Root().GetSettings(), other.Root().GetSettings()) &&
+		slices.EqualFunc(a.Root().GetRegions(), other.Root().GetRegions(), func(a, b *wire.RegionEntry) bool { return a == b || proto.Equal(a, b) })
+	return sameRoot && slices.EqualFunc(a, other, func(a, b *wire.Map) bool { return a.Group == b.Group && slices.Equal(a.Sites, b.Sites) })
 }
 
 // Staying is Topology without the sites and regions that are being retired.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/wire"
 )
@@ -36,12 +37,14 @@ type Cache struct {
 	saving      sync.Mutex
 	mu          sync.Mutex
 	watchers    []chan struct{}
+	// patches lead, without a gap, to each map's newest version.
+	patches map[group.ID][]*wire.MapPatch
 }
 
 // Open starts from the maps saved in a data directory and the founding maps, if any. A file that is
 // damaged or another cluster's is ignored, since other nodes have the right maps.
 func Open(dataDir, clusterID string, founding []*wire.Map, log *slog.Logger) (*Cache, error) {
-	c := &Cache{path: filepath.Join(dataDir, cacheFile), clusterID: clusterID}
+	c := &Cache{path: filepath.Join(dataDir, cacheFile), clusterID: clusterID, patches: map[group.ID][]*wire.MapPatch{}}
 	read := func(path string) ([]*wire.Map, bool, error) {
 		maps, named, err := mapfile.Read(path, clusterID)
 		if errors.Is(err, mapfile.ErrDamaged) || errors.Is(err, mapfile.ErrForeign) {
@@ -85,10 +88,20 @@ func (c *Cache) Atlas() directory.Atlas { return *c.atlas.Load() }
 func (c *Cache) Learn(maps ...*wire.Map) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	atlas, taken := c.Atlas().With(maps...)
+	old := c.Atlas()
+	atlas, taken := old.With(maps...)
 	if len(taken) == 0 {
 		return
 	}
+	for _, before := range old {
+		if now := atlas.Map(group.ID(before.Group)); now != before {
+			c.keep(directory.Diff(before, now))
+		}
+	}
+	c.replace(atlas)
+}
+
+func (c *Cache) replace(atlas directory.Atlas) {
 	c.atlas.Store(&atlas)
 	c.unsaved.Store(true)
 	for _, watcher := range c.watchers {

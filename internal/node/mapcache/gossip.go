@@ -27,8 +27,8 @@ const (
 	savePeriod = 10 * time.Second
 )
 
-// Gossip keeps a node's cache current. Versions travel in datagrams, and a map only to a site
-// that asks for it, so no directory serves the fleet and an idle node sends one datagram per period.
+// Gossip keeps a node's cache current. Versions travel in datagrams, and a map's changes only to a site
+// that asks for them, so no directory serves the fleet and an idle node sends one datagram per period.
 // Swaps over TCP make up for neighbours that are down and datagrams that are lost.
 type Gossip struct {
 	Revocations *Revocations
@@ -142,14 +142,7 @@ func (g *Gossip) sendVersions(to string, answer bool) {
 // Receive handles the versions, wants, maps and swaps in a message.
 func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 	g.receiveRevocations(from, message)
-	if len(message.Maps) > 0 {
-		g.cache.Learn(message.Maps...)
-		g.mu.Lock()
-		for _, m := range message.Maps {
-			delete(g.wanted, m.Group)
-		}
-		g.mu.Unlock()
-	}
+	g.take(message.Maps, message.Patches)
 	if message.Swap != 0 {
 		g.receiveSwap(from, message)
 		return
@@ -158,7 +151,9 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 	if len(message.Want) > 0 {
 		answer := &wire.DirectoryMessage{}
 		for _, id := range message.Want {
-			if m := atlas.Map(group.ID(id)); m != nil {
+			if patches := g.cache.since(group.ID(id), message.Bases[id]); patches != nil {
+				answer.Patches = append(answer.Patches, patches...)
+			} else if m := atlas.Map(group.ID(id)); m != nil {
 				answer.Maps = append(answer.Maps, m)
 			}
 		}
@@ -167,8 +162,8 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 	if len(message.Versions) == 0 {
 		return
 	}
-	if want, lane := g.missing(atlas, message.Versions); len(want) > 0 {
-		g.send(from, lane, &wire.DirectoryMessage{Want: want})
+	if want, lane := g.missing(atlas, message.Versions); len(want.Want) > 0 {
+		g.send(from, lane, want)
 	}
 	ahead := len(newerThan(atlas, message.Versions)) > 0 || g.Revocations.version() > message.RevocationsVersion
 	if ahead && !message.Answer {
@@ -176,17 +171,40 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 	}
 }
 
-// missing lists the newer maps that have not just been asked of another site, and the lane to ask on:
-// a datagram, unless one has been tried.
-func (g *Gossip) missing(atlas directory.Atlas, versions map[uint64]uint64) (want []uint64, lane transport.Lane) {
+func (g *Gossip) take(maps []*wire.Map, patches []*wire.MapPatch) {
+	g.cache.Learn(maps...)
+	g.cache.Patch(patches...)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, m := range maps {
+		delete(g.wanted, m.Group)
+	}
+	for _, patch := range patches {
+		if id := patch.Changed.GetGroup(); g.cache.Atlas().Map(group.ID(id)).GetVersion() >= patch.Changed.GetVersion() {
+			delete(g.wanted, id)
+		}
+	}
+}
+
+// missing asks for the newer maps that have not just been asked of another site. It asks for patches in a
+// datagram, and once that has been tried, for the whole map over TCP.
+func (g *Gossip) missing(atlas directory.Atlas, versions map[uint64]uint64) (want *wire.DirectoryMessage, lane transport.Lane) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.heardAt = time.Now()
+	want = &wire.DirectoryMessage{Bases: map[uint64]uint64{}}
 	for id, version := range versions {
-		if asked, tried := g.wanted[id]; version > atlas.Map(group.ID(id)).GetVersion() && time.Since(asked) >= wantGap {
-			if g.wanted[id], want = time.Now(), append(want, id); tried {
-				lane = transport.LaneBulk
-			}
+		have := atlas.Map(group.ID(id)).GetVersion()
+		asked, tried := g.wanted[id]
+		if version <= have || time.Since(asked) < wantGap {
+			continue
+		}
+		g.wanted[id] = time.Now()
+		want.Want = append(want.Want, id)
+		if tried {
+			lane = transport.LaneBulk
+		} else {
+			want.Bases[id] = have
 		}
 	}
 	return want, lane
