@@ -8,15 +8,33 @@ import (
 	"example.com/kestrel/internal/config/topology"
 )
 
-// maxStandIns is how many sites stand in for another.
-const maxStandIns = 3
+const (
+	// maxStandIns is how many sites stand in for another.
+	maxStandIns = 3
+	// So many sessions of a node prefer the same stand-in, where they share its connections and permits.
+	sessionsTogether = 32
+)
 
-// alternatives returns the addresses to which this node's sessions can go.
-func (g *Server) alternatives() (addresses []string) {
-	for _, site := range standIns(g.config.Topology(), g.config.Site) {
+// alternatives returns the addresses to which a session can go.
+func (s *session) alternatives() (addresses []string) {
+	config := s.server.config
+	for _, site := range standIns(config.Topology(), config.Site) {
 		addresses = append(addresses, site.Addr)
 	}
-	return addresses
+	return s.inTurn(addresses)
+}
+
+// inTurn rotates the stand-ins of the node's region, with which a list begins. The first 32 sessions get a b c,
+// and the next b c a, so that a crowded node's do not all go to one.
+func (s *session) inTurn(addresses []string) []string {
+	fleet := s.server.config.Topology()
+	region, _ := fleet.Region(fleet.RegionOf(s.server.config.Site))
+	near := min(len(region.Sites)-1, maxStandIns, len(addresses))
+	if near < 2 {
+		return addresses
+	}
+	first := s.company / sessionsTogether % near
+	return slices.Concat(addresses[first:near], addresses[:first], addresses[near:])
 }
 
 // neighbours returns the alternatives that are in this node's region. A session that went any farther
@@ -54,7 +72,7 @@ func (s *session) newNeighbours() []string {
 		return nil
 	}
 	s.toldNeighbours = named
-	return *named
+	return s.inTurn(*named)
 }
 
 // standIns returns a few other sites of a site's region, or of the nearest others if it has too few.

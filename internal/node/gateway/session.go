@@ -101,6 +101,8 @@ type session struct {
 	bygone    bygone
 	// toldNeighbours is those that the client was last told of.
 	toldNeighbours *[]string
+	// company is how many sessions the node had when this one came. It does not change.
+	company int
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
 	briefRepeats      bool

@@ -146,8 +146,8 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		OwnAddress:      s.controller.OwnAddress,
 		TtlMs:           controller.TtlMs,
 		RenewalPeriodMs: uint32(limits.RenewalPeriod.Milliseconds()),
-		Alternatives:    g.alternatives(),
-		Neighbours:      g.neighbours(),
+		Alternatives:    s.alternatives(),
+		Neighbours:      s.inTurn(g.neighbours()),
 		ReadableKey:     readableKey(who.Identity, controller.Site, g.config.Caller.Table()),
 	}, nil
 }
@@ -239,6 +239,7 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 		return nil, failf(kestrelv1.Failure_REFUSED, "this identity has its share of the %d sessions that a node serves", maxSessions)
 	}
 	s = newSession(g, who, controller, mark, held)
+	s.company = len(g.sessions)
 	g.sessions[who.session] = s
 	g.config.Renewals.Open(who.session, time.Duration(controller.TtlMs)*time.Millisecond, controller.Site, s.confirmed)
 	return s, nil
