@@ -3,11 +3,16 @@ PROTOS := $(shell find proto -name '*.proto' | sort)
 # A pooled message keeps its byte fields' memory, so none of these may have one.
 POOLED := Command Operation Write
 
-.PHONY: audit audit-short audit-program build fixture generate release
+.PHONY: audit audit-short audit-program build fixture generate java-programs release
 
 # gRPC's debug pages use templates, for which the linker keeps every exported method.
 build:
 	CGO_ENABLED=0 go build -tags grpcnotrace -o bin/kestrel ./cmd/kestrel
+
+# The Java library with the programs of the audit and the benchmark, in bin/java.
+GSON ?= /usr/share/java/gson.jar
+java-programs:
+	javac -Xlint:all,-path -Werror -encoding UTF-8 -cp $(GSON) -sourcepath java/src/main/java -d bin/java audit/actor/Member.java bench/languages/Writer.java
 
 # Static archives and Debian packages, in dist/.
 release:
@@ -32,6 +37,7 @@ fixture:
 # Each run is a target: audit-NAME has the flags in AUDIT_NAME.
 SMALL := -fleet 2,2,2 -pace 100ms
 EVERYONE := -whole -holds -python $(CURDIR)/python
+MEMBERS = -whole -python $(CURDIR)/python -java $(CURDIR)/bin/java:$(GSON)
 AUDIT_mixed := -seed 1 -rounds 6 -fleet 3,3,3 -pace 100ms
 AUDIT_whole := -seed 21 -rounds 8 $(SMALL) $(EVERYONE) -guests
 AUDIT_protocols := -seed 30 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -overlap 1 -faults tcp-cut,udp-cut,large-packets
@@ -46,7 +52,9 @@ AUDIT_0.3.0 = -seed 8 -rounds 4 $(SMALL) -large 20 $(call FROM,0.3.0,0.3.0)
 AUDIT_moves := -seed 36 -rounds 8 $(SMALL) $(EVERYONE) -guests -overlap 3 -faults drain,pause,kill,controller -beside move-home
 AUDIT_links := -seed 600 -rounds 6 $(SMALL) -overlap 1 -bulk 4 -large 20 -faults leader-link,follower-link,region-link
 AUDIT_patience := -seed 701 -rounds 5 $(SMALL) -varied -lasting -overlap 1 -faults deaf-pair -beside stutter
-SHORT := identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience
+AUDIT_languages = -seed 40 -rounds 3 $(SMALL) $(MEMBERS) -lasting -overlap 1 -faults dark-region -beside jvm-pause,sidecar-kill
+AUDIT_sidecars = -seed 41 -rounds 8 $(SMALL) $(MEMBERS) -overlap 3 -faults controller,pause,kill,dark-region,move-home -beside member,sidecar
+SHORT := languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home
@@ -81,6 +89,7 @@ audit-program: build
 $(SHORT:%=audit-%) $(LONG:%=audit-%): audit-%: audit-program
 	bin/audit -binary $(CURDIR)/bin/kestrel $(AUDIT_$*)
 
+audit-languages audit-sidecars: java-programs
 audit-0.5.0 audit-0.4.0: audit-%: bin/released/%/kestrel
 audit-0.3.0 audit-0.2.0 audit-0.1.0: audit-%: bin/released/%/kestrel bin/released/0.3.0/kestrel
 

@@ -63,6 +63,7 @@ func run() error {
 	flag.BoolVar(&options.Varied, "varied", false, "give some actors every node's address, and some a TTL of 4 or 10 s")
 	flag.DurationVar(&options.TTL, "ttl", 0, "every actor's TTL, in place of the default or a -varied one")
 	flag.StringVar(&options.Python, "python", "", "the `folder` of the Python client: each region gets a controller that uses it")
+	flag.StringVar(&options.Java, "java", "", "the class `path` of Member.java: each region gets a Python and a Java member of the pool, behind sidecars")
 	flag.BoolVar(&options.Holds, "holds", false, "have each site queue to run a program under kestrel hold")
 	flag.Float64Var(&options.Limits.CPU, "site-cpu", 0, "the most `cores` that a node may use")
 	megabytes := flag.Int64("site-memory", 0, "the most `MB` that a node may use")
@@ -77,6 +78,9 @@ func run() error {
 	options.Limits.MemoryBytes = *megabytes * 1_000_000
 	if options.Whole && options.OldActor != "" {
 		return errors.New("an -old-actor would not keep to the rules of -whole")
+	}
+	if options.Java != "" && options.Python == "" {
+		return errors.New("-java needs -python")
 	}
 	if options.Crowd && options.Bulk == 0 {
 		return errors.New("-crowd needs -bulk")
@@ -102,6 +106,9 @@ func run() error {
 	for _, name := range slices.Concat(options.Faults, options.Beside) {
 		if !slices.Contains(chaos.Names(), name) {
 			return fmt.Errorf("there is no fault %q", name)
+		}
+		if options.Java == "" && slices.Contains([]string{"member", "sidecar", "sidecar-kill", "jvm-pause"}, name) {
+			return fmt.Errorf("the fault %s needs -java", name)
 		}
 		if (name == "python" && options.Python == "") || (name == "hold" && !options.Holds) {
 			return errors.New("the faults python and hold need -python and -holds")

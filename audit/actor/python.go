@@ -7,3 +7,8 @@ import _ "embed"
 //
 //go:embed controller.py
 var Python string
+
+// PythonMember is a member of the actors' pool behind a sidecar, whose socket is its one address. So is Member.java.
+//
+//go:embed member.py
+var PythonMember string

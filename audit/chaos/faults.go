@@ -70,6 +70,10 @@ var faults = map[string]struct {
 	"greedy":          {0, false, (*round).flood},
 	"starve":          {0, false, (*round).starve},
 	"python":          {0, false, (*round).stopPython},
+	"member":          {0, false, (*round).stopMember},
+	"sidecar":         {0, false, func(o *round) { o.stopSidecar(o.signal()) }},
+	"sidecar-kill":    {0, false, func(o *round) { o.stopSidecar(syscall.SIGKILL) }},
+	"jvm-pause":       {0, false, (*round).pauseJVM},
 	"hold":            {0, false, (*round).stopHold},
 	"isolate-site":    {2, true, func(o *round) { o.isolate("isolate", o.site()) }},
 	"dark-region":     {3, true, func(o *round) { o.isolate("isolate", o.region(o.site().RegionIndex)...) }},
@@ -232,10 +236,15 @@ func (o *round) stopActor(p *process) {
 		return
 	}
 	o.takenActors[name] = true
+	o.interrupt(p, p, signal)
+}
+
+// interrupt signals a process, and later wakes it or starts it again. If it is frozen, so are the caller's calls.
+func (o *round) interrupt(p, caller *process, signal syscall.Signal) {
 	var pause *record.Entry
-	o.during(fmt.Sprintf("controller %s %v", name, signal), func() {
+	o.during(fmt.Sprintf("controller %s %v", p.prefix+p.site.Name, signal), func() {
 		if signal == syscall.SIGSTOP {
-			pause = o.log.Begin(record.Entry{Kind: record.Pause, Detail: p.name()})
+			pause = o.log.Begin(record.Entry{Kind: record.Pause, Detail: caller.name()})
 		}
 		p.signal(signal)
 	}, func() {

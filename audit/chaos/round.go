@@ -164,7 +164,7 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 	if o.together && faultCount == 1 {
 		claims.Safe = o.names
 	} else if !o.lossy {
-		claims.Safe = slices.Concat(untouched, o.carriedOver(), o.untouchedPythons())
+		claims.Safe = slices.Concat(untouched, o.carriedOver(), o.untouchedPythons(), o.untouchedMembers())
 	}
 	// A home that moves is owed what every group could give it.
 	served, safe := len(untouched) > 0, true

@@ -61,6 +61,8 @@ type Options struct {
 	TTL time.Duration
 	// Python, unless empty, is the folder of the Python client. Each region then has a controller that uses it.
 	Python string
+	// Java, unless empty, is the class path of Member.java. Each region then has a Python and a Java member of the pool.
+	Java string
 	// Holds has each site queue for one record with "kestrel hold".
 	Holds bool
 	// Limits are those of each node's machine.
@@ -94,6 +96,7 @@ type run struct {
 	actors     []*process
 	pythons    []*process
 	holds      []*hold
+	members    []member
 	trips      testnet.Matrix
 	// book is nil unless the sites are known by host names.
 	book *addressBook
@@ -253,6 +256,7 @@ func (r *run) exercise() {
 		defer p.end(syscall.SIGKILL)
 	}
 	defer r.startOutsiders()()
+	defer r.startMembers()()
 	calm := 6 * time.Second
 	if r.Small {
 		calm = 2 * time.Second
@@ -358,7 +362,7 @@ func (r *run) awaitHealth() *kestrelv1.StatusResponse {
 				return nil
 			}
 		}
-		for _, p := range slices.Concat(r.actors, r.pythons) {
+		for _, p := range slices.Concat(r.actors, r.pythons, r.memberProcesses()) {
 			if !p.running() {
 				r.fail("no-crash", "controller %s exited: %v", p.name(), p.cmd.ProcessState)
 				return nil

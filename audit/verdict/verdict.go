@@ -70,9 +70,7 @@ func Check(history []*record.Entry) Result {
 		if e.Outcome == record.OK && e.Detail == record.Created {
 			c.Counts["created with a value"]++
 		}
-		if kind, _, _ := strings.Cut(e.Controller(), "-"); e.Kind == record.Belief && (kind == record.Worker || kind == "python") {
-			c.Counts["beliefs of "+kind]++
-		}
+		c.countOutsider(e)
 		if e.Key != "" {
 			if c.keys[e.Key] == nil {
 				c.keys[e.Key] = &timeline{checker: c, key: e.Key}
@@ -106,6 +104,18 @@ func Check(history []*record.Entry) Result {
 	c.checkSearches()
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return int(a.Evidence[0].Call - b.Evidence[0].Call) })
 	return c.Result
+}
+
+// countOutsider shows how much the controllers did that are not written against the Go library.
+func (c *checker) countOutsider(e *record.Entry) {
+	kind, _, _ := strings.Cut(e.Controller(), "-")
+	switch {
+	case !slices.Contains([]string{record.Worker, "python", "py", "java"}, kind):
+	case e.Kind == record.Belief:
+		c.Counts["beliefs of "+kind]++
+	case e.Detail == "granted" && e.Pushed:
+		c.Counts["grants pushed to "+kind]++
+	}
 }
 
 func (c *checker) broken(rule, text string, evidence ...*record.Entry) {
