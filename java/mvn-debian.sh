@@ -3,8 +3,7 @@
 set -euo pipefail
 
 if [ "${1:-}" = --packages ]; then
-	printf '%s\n' maven default-jdk-headless junit5 libgoogle-gson-java libsurefire-java \
-		libmaven-{compiler,install,jar,resources}-plugin-java
+	printf '%s\n' junit5 libgoogle-gson-java libsurefire-java libmaven-{compiler,install,jar,resources}-plugin-java
 	exit
 fi
 # Maven writes to its repository, so it gets one of links to Debian's.

@@ -39,7 +39,7 @@ func WithName(name string) Option { return func(s *settings) { s.name = name } }
 func WithStopTime(stopTime time.Duration) Option { return func(s *settings) { s.stopTime = stopTime } }
 
 // Run queues for a key, and calls lead once it has the lease. No two calls for one key overlap, in any programs,
-// unless a program is paused in one or Run returns [ErrOverran]. Against a pause, give the fence to whatever lead commands.
+// unless a program is paused, its lease is revoked by force, or Run returns [ErrOverran]. Against those, give the fence to whatever lead commands.
 //
 // The context of lead ends with ctx, on a recall, and a stop time before the lease would fall into doubt. Its Err reads the clock.
 // Once lead has returned, Run calls it again if the lease goes on, and otherwise queues again.

@@ -96,7 +96,6 @@ func receive[T any](t testing.TB, from <-chan T) T {
 func TestRun(t *testing.T) {
 	cluster := kestreltest.Start(t)
 	slow := func(t *testing.T) *election {
-		t.Parallel()
 		return newElection(t, cluster, time.Second, leader.WithStopTime(3*time.Second))
 	}
 	t.Run("cut", func(t *testing.T) {

@@ -236,7 +236,7 @@ func (t *beliefs) scan() (first time.Time) {
 	defer t.mu.Unlock()
 	var last time.Time
 	for _, b := range t.leases {
-		if deadline := b.lease.Deadline(); deadline.After(last) {
+		if deadline := b.lease.Deadline(); b.told == client.Resumed && deadline.After(last) {
 			last = deadline
 		}
 	}
