@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"example.com/kestrel/audit/actor"
+	"example.com/kestrel/audit/record"
 	"example.com/kestrel/internal/lab/launch"
 )
 
@@ -19,6 +20,7 @@ type process struct {
 	prefix string
 	cmd    *exec.Cmd
 	exited chan struct{}
+	log    *record.Log
 }
 
 func (p *process) name() string { return p.prefix + p.config.Process() }
@@ -52,7 +54,7 @@ func (r *run) startActor(p *process) {
 	cmd, exited := exec.CommandContext(r.ctx, argv[0], argv[1:]...), make(chan struct{})
 	cmd.Env, cmd.Stderr = append(p.config.Environment(), "PYTHONPATH="+r.Python), os.Stderr
 	r.check(r.start(p.site, cmd))
-	p.cmd, p.exited = cmd, exited
+	p.cmd, p.exited, p.log = cmd, exited, r.log
 	name := p.name()
 	go func() {
 		r.say("controller %s ended: %v", name, cmd.Wait())
@@ -76,6 +78,9 @@ func (p *process) running() bool {
 }
 
 func (p *process) signal(signal syscall.Signal) {
+	if signal == syscall.SIGKILL {
+		p.log.Note(record.Entry{Kind: record.Kill, Detail: p.name()})
+	}
 	if p.cmd.Process != nil {
 		_ = p.cmd.Process.Signal(signal)
 	}

@@ -41,6 +41,8 @@ const (
 	Change Kind = "change"
 	// Pause says that the process named in Detail was frozen from Call to Return.
 	Pause Kind = "pause"
+	// Kill says that the process named in Detail was about to be sent SIGKILL.
+	Kill Kind = "kill"
 	// Down says that the node of the site in Detail did not exist for some of that time.
 	Down Kind = "down"
 	// Hold says that nothing from the host in Detail, or the hosts of that site, reached their node in that time.

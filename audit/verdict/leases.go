@@ -82,9 +82,13 @@ func (t *timeline) checkLeases() {
 		closed := slices.ContainsFunc(t.kinds[record.Close], func(e *record.Entry) bool {
 			return e.Process == l.belief.Process && e.Call <= end.Return
 		})
+		// A dead process has no use for its deadline. That it could not act is still judged.
+		killed := slices.ContainsFunc(t.kinds[record.Kill], func(e *record.Entry) bool {
+			return runsIn(l.belief.Process, e.Detail) && e.Call <= end.Return
+		})
 		if l.belief.Call > end.Return {
 			t.broken("one-believer", fmt.Sprintf("a controller could still act %v after its lease was seen to be over", l.belief.Call-end.Return), l.belief, end.Entry, l.grant)
-		} else if !l.given && !closed && l.belief.Until > end.Return {
+		} else if !l.given && !closed && !killed && l.belief.Until > end.Return {
 			t.broken("one-believer", fmt.Sprintf("a lease was seen to be over %v before its deadline", l.belief.Until-end.Return), l.belief, end.Entry, l.grant, l.lost)
 		}
 	}

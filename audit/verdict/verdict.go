@@ -125,8 +125,13 @@ func (c *checker) broken(rule, text string, evidence ...*record.Entry) {
 // paused reports whether a process was frozen at some time in an interval.
 func (c *checker) paused(process string, from, to time.Duration) bool {
 	return slices.ContainsFunc(c.kinds[record.Pause], func(p *record.Entry) bool {
-		return (p.Detail == process || strings.HasSuffix(process, "#"+p.Detail)) && overlaps(p, from, to)
+		return runsIn(process, p.Detail) && overlaps(p, from, to)
 	})
+}
+
+// runsIn reports whether a history is that of a process, or of one of its guests.
+func runsIn(history, process string) bool {
+	return history == process || strings.HasSuffix(history, "#"+process)
 }
 
 func overlaps(e *record.Entry, from, to time.Duration) bool {

@@ -182,6 +182,15 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		{"a fence is too large for a double", "fences-rise", func(s story) { s["grant again"].Fence, s["again"].Fence = 1<<53, 1<<53 }},
 		{"two believers", "one-believer", func(s story) { s["belief a"].Call = at(6.1) }},
 		{"a deadline outlasts the lease", "one-believer", func(s story) { s["belief a"].Until = at(6.1) }},
+		{"a killed process believes too long", "one-believer", func(s story) {
+			s["belief a"].Call = at(6.1)
+			s.add("kill", "runner", record.Kill, 5.2, 5.2, entry{Detail: "a#0"})
+		}},
+		{"a deadline outlasts the lease before the kill", "one-believer", func(s story) {
+			s["belief a"].Until = at(6.1)
+			s.add("another's kill", "runner", record.Kill, 5.2, 5.2, entry{Detail: "a#1"})
+			s.add("kill", "runner", record.Kill, 6.05, 6.05, entry{Detail: "a#0"})
+		}},
 		{"a failed acquire is granted", "failed-acquire", func(s story) { s["again"].Outcome, s["again"].Fence = record.Unknown, 0 }},
 		{"an owner that does not know", "settles", func(s story) { delete(s, "belief again") }},
 		{"no failover", "failover", func(s story) { delete(s, "belief b") }},
