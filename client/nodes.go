@@ -43,7 +43,8 @@ type node struct {
 	addr          string
 	data, control *grpc.ClientConn
 	// watch is that of the data connection.
-	watch *silenceWatch
+	watch   *silenceWatch
+	reports *reportPipe
 }
 
 func (n *node) close() {
@@ -69,7 +70,7 @@ func (c *Client) node(addr string) (*node, error) {
 	if err := errors.Join(dataErr, controlErr); err != nil {
 		return nil, failf(ErrInvalid, "node address %q: %v", addr, err)
 	}
-	c.nodes[addr] = &node{addr, data, control, watch}
+	c.nodes[addr] = &node{addr, data, control, watch, new(reportPipe)}
 	return c.nodes[addr], nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -119,10 +120,15 @@ func (n *nodeClock) route(to *node, request *kestrelv1.ReportRequest) {
 
 // callReport makes one attempt. It is refused only if it was never sent, or the node was past a limit.
 func callReport(ctx context.Context, to *node, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, codes.Code, error) {
-	var reached peer.Peer
-	response, err := kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec, grpc.Peer(&reached))
+	response, err := to.reports.call(ctx, to.data, request)
+	sent := true
+	if errors.Is(err, errNotPiped) {
+		var reached peer.Peer
+		response, err = kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec, grpc.Peer(&reached))
+		sent = reached.Addr != nil
+	}
 	code := status.Code(err)
-	if reached.Addr == nil || code == codes.ResourceExhausted {
+	if !sent || code == codes.ResourceExhausted {
 		return response, code, ReadError(err)
 	}
 	return response, code, callError(err, ErrUnknown)

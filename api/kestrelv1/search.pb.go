@@ -1369,10 +1369,11 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\tR\x06member\x12\x18\n" +
 	"\ascanned\x18\x04 \x01(\rR\ascanned\x12\x1a\n" +
-	"\breturned\x18\x05 \x01(\rR\breturned2\x8c\x01\n" +
+	"\breturned\x18\x05 \x01(\rR\breturned2\xd2\x01\n" +
 	"\n" +
 	"HostSearch\x12?\n" +
-	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12=\n" +
+	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12D\n" +
+	"\aReports\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse(\x010\x01\x12=\n" +
 	"\x06Search\x12\x19.kestrel.v1.SearchRequest\x1a\x16.kestrel.v1.SearchPage0\x01B#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
 
 var (
@@ -1428,11 +1429,13 @@ var file_kestrel_v1_search_proto_depIdxs = []int32{
 	17, // 15: kestrel.v1.HostTotal.sums:type_name -> kestrel.v1.HostTotal.SumsEntry
 	0,  // 16: kestrel.v1.Coverage.gap:type_name -> kestrel.v1.Coverage.Gap
 	3,  // 17: kestrel.v1.HostSearch.Report:input_type -> kestrel.v1.ReportRequest
-	5,  // 18: kestrel.v1.HostSearch.Search:input_type -> kestrel.v1.SearchRequest
-	4,  // 19: kestrel.v1.HostSearch.Report:output_type -> kestrel.v1.ReportResponse
-	7,  // 20: kestrel.v1.HostSearch.Search:output_type -> kestrel.v1.SearchPage
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
+	3,  // 18: kestrel.v1.HostSearch.Reports:input_type -> kestrel.v1.ReportRequest
+	5,  // 19: kestrel.v1.HostSearch.Search:input_type -> kestrel.v1.SearchRequest
+	4,  // 20: kestrel.v1.HostSearch.Report:output_type -> kestrel.v1.ReportResponse
+	4,  // 21: kestrel.v1.HostSearch.Reports:output_type -> kestrel.v1.ReportResponse
+	7,  // 22: kestrel.v1.HostSearch.Search:output_type -> kestrel.v1.SearchPage
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name

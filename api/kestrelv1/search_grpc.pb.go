@@ -21,8 +21,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	HostSearch_Report_FullMethodName = "/kestrel.v1.HostSearch/Report"
-	HostSearch_Search_FullMethodName = "/kestrel.v1.HostSearch/Search"
+	HostSearch_Report_FullMethodName  = "/kestrel.v1.HostSearch/Report"
+	HostSearch_Reports_FullMethodName = "/kestrel.v1.HostSearch/Reports"
+	HostSearch_Search_FullMethodName  = "/kestrel.v1.HostSearch/Search"
 )
 
 // HostSearchClient is the client API for HostSearch service.
@@ -34,6 +35,8 @@ const (
 type HostSearchClient interface {
 	// Report gives the node the current state of some hosts of its site.
 	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*ReportResponse, error)
+	// Reports answers each request in turn as Report does, at less cost to the node. An error ends the stream.
+	Reports(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReportRequest, ReportResponse], error)
 	// Search streams the matching hosts in pages. The last page has the summary.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SearchPage], error)
 }
@@ -56,9 +59,22 @@ func (c *hostSearchClient) Report(ctx context.Context, in *ReportRequest, opts .
 	return out, nil
 }
 
+func (c *hostSearchClient) Reports(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReportRequest, ReportResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &HostSearch_ServiceDesc.Streams[0], HostSearch_Reports_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReportRequest, ReportResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type HostSearch_ReportsClient = grpc.BidiStreamingClient[ReportRequest, ReportResponse]
+
 func (c *hostSearchClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SearchPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &HostSearch_ServiceDesc.Streams[0], HostSearch_Search_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &HostSearch_ServiceDesc.Streams[1], HostSearch_Search_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +100,8 @@ type HostSearch_SearchClient = grpc.ServerStreamingClient[SearchPage]
 type HostSearchServer interface {
 	// Report gives the node the current state of some hosts of its site.
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
+	// Reports answers each request in turn as Report does, at less cost to the node. An error ends the stream.
+	Reports(grpc.BidiStreamingServer[ReportRequest, ReportResponse]) error
 	// Search streams the matching hosts in pages. The last page has the summary.
 	Search(*SearchRequest, grpc.ServerStreamingServer[SearchPage]) error
 	mustEmbedUnimplementedHostSearchServer()
@@ -98,6 +116,9 @@ type UnimplementedHostSearchServer struct{}
 
 func (UnimplementedHostSearchServer) Report(context.Context, *ReportRequest) (*ReportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
+}
+func (UnimplementedHostSearchServer) Reports(grpc.BidiStreamingServer[ReportRequest, ReportResponse]) error {
+	return status.Error(codes.Unimplemented, "method Reports not implemented")
 }
 func (UnimplementedHostSearchServer) Search(*SearchRequest, grpc.ServerStreamingServer[SearchPage]) error {
 	return status.Error(codes.Unimplemented, "method Search not implemented")
@@ -141,6 +162,13 @@ func _HostSearch_Report_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _HostSearch_Reports_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(HostSearchServer).Reports(&grpc.GenericServerStream[ReportRequest, ReportResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type HostSearch_ReportsServer = grpc.BidiStreamingServer[ReportRequest, ReportResponse]
+
 func _HostSearch_Search_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(SearchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -165,6 +193,12 @@ var HostSearch_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Reports",
+			Handler:       _HostSearch_Reports_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "Search",
 			Handler:       _HostSearch_Search_Handler,

@@ -23,6 +23,7 @@ func TestSearch(t *testing.T) {
 	t.Parallel()
 	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 1}})
 	share(t, cluster, searchTests)
+	share(t, cluster, placementTests)
 	share(t, cluster, map[string]func(user){"hosts-return-to-their-own-site": hostsReturnToTheirOwnSite})
 	share(t, cluster, map[string]func(user){"a-dead-site-is-named": aDeadSiteIsNamed})
 }
@@ -133,8 +134,9 @@ var searchTests = map[string]func(user){
 		program := filepath.Join(u.TempDir(), "booking")
 		output, err := exec.Command("go", "build", "-o", program, root+"/examples/booking").CombinedOutput()
 		require.NoError(u, err, "%s", output)
-		labels := map[string]string{"pool": "bookable"}
-		stop := u.keepReporting(3, client.HostReport{ID: "one", Labels: labels}, client.HostReport{ID: "two", Labels: labels})
+		labels := map[string]string{"pool": "bookable", "reserve_in": u.Sites[3].Name}
+		slot := map[string]float64{"slots_capacity": 1}
+		stop := u.keepReporting(3, client.HostReport{ID: "one", Attrs: slot, Labels: labels}, client.HostReport{ID: "two", Attrs: slot, Labels: labels})
 		var tools []*process
 		for _, site := range []int{0, 2, 4} {
 			u.found(u.dial(site), client.Query{Where: "pool = bookable"}, 2)
@@ -152,7 +154,7 @@ var searchTests = map[string]func(user){
 
 		// A booked host's agent moves on to another site's node.
 		stop()
-		u.keepReporting(1, client.HostReport{ID: "one", Labels: map[string]string{"pool": "moved"}})
+		u.keepReporting(1, client.HostReport{ID: "one", Attrs: slot, Labels: map[string]string{"pool": "moved", "reserve_in": u.Sites[3].Name}})
 		require.NoError(u, u.dial(3).Retire(u.Context(), "one", "two"))
 		u.eventually("a tool finds the host at its new site, and booked", func() bool {
 			seen, err := u.dial(0).Search(u.Context(), client.Query{Where: "pool = moved"})

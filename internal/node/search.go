@@ -20,7 +20,8 @@ import (
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	service.Listed = n.listed
-	service.Cells = &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas, ReadMap: n.Maps.Read}
+	cells := &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas, ReadMap: n.Maps.Read}
+	service.Cells, service.ReadReserved = cells, cells.Reserved
 	service.Stranded = n.stranded
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()

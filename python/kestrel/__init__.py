@@ -3,7 +3,7 @@
 This package talks to one node's HTTP port. A controller that must fail over uses kestrel.sidecar.
 """
 
-from .client import Answer, Change, Client, Host, Record, space_key
+from .client import Answer, Census, Change, Client, Host, Record, Total, space_key
 from .errors import (
     Compacted,
     Denied,
@@ -19,10 +19,12 @@ from .errors import (
 )
 from .identity import Identity
 from .lease import Lease
+from .reservations import reserve
 from .session import Session
 
 __all__ = [
     "Answer",
+    "Census",
     "Change",
     "Client",
     "Compacted",
@@ -39,7 +41,9 @@ __all__ = [
     "Record",
     "Refused",
     "Session",
+    "Total",
     "Unknown",
     "VersionMismatch",
+    "reserve",
     "space_key",
 ]

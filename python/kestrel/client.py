@@ -1,10 +1,11 @@
 """Reads, writes under a fence, and host search."""
 
+import dataclasses
 import ssl
 import time
 import zlib
 from base64 import b64decode, b64encode
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from .clock import now
@@ -48,10 +49,29 @@ class Host:
 
 
 @dataclass(frozen=True)
+class Census:
+    """The hosts of the places that a search asked. Those expected include the silent and the unreachable."""
+
+    expected: int = 0
+    silent: int = 0
+    unreachable: int = 0
+    unreachable_sites: int = 0
+
+
+@dataclass(frozen=True)
+class Total:
+    """The matches that have one value of group_by."""
+
+    key: str
+    hosts: int
+    sums: dict[str, float]
+
+
+@dataclass(frozen=True)
 class Answer:
     """The hosts of a search. If it is incomplete, missing names the sites or regions at fault.
 
-    absent names those whose lost hosts leave it complete, since the limit is met.
+    absent names those whose gaps leave it complete, since the limit is met.
     """
 
     hosts: list[Host]
@@ -59,6 +79,8 @@ class Answer:
     missing: list[str]
     limit_reached: bool
     absent: list[str] = field(default_factory=list)
+    census: Census = Census()
+    totals: list[Total] = field(default_factory=list)
 
 
 def space_key(space: str, name: str) -> str:
@@ -160,10 +182,29 @@ class Client:
             # Its values are dropped, but it announces or retires the host all the same.
             raise (Unknown if last else Refused)("the report took too long to arrive: measure again")
 
-    def search(self, query: str, limit: int = 0) -> Answer:
-        """Find hosts whose reports match and are at most 5 s old when this returns."""
+    def search(
+        self,
+        query: str,
+        limit: int = 0,
+        *,
+        order_by: str = "",
+        descending: bool = False,
+        among_best: int = 0,
+        max_per: tuple[str, int] = ("", 0),
+        near: str = "",
+        group_by: str = "",
+        sums: Sequence[str] = (),
+        trust_near_clocks: bool = False,
+    ) -> Answer:
+        """Find hosts whose reports match and are at most 5 s old when this returns.
+
+        The options are those of `kestrel search`, with max_per such as ("site", 1).
+        """
         sent = now()
-        request = {"query": query, "limit": limit, "date_us": int(time.time() * 1e6)}
+        request: Message = {"query": query, "limit": limit, "date_us": int(time.time() * 1e6)}
+        request |= {"order_by": order_by, "descending": descending, "among_best": among_best, "near": near}
+        request |= {"per": max_per[0], "max_per": max_per[1], "trust_near_clocks": trust_near_clocks}
+        request |= {"group_by": group_by, "sum": [sums] if isinstance(sums, str) else list(sums)}
         pages = list(self.transport.stream("HostSearch/Search", request))
         if not pages or "summary" not in pages[-1]:
             raise Refused("the answer was cut short")
@@ -173,6 +214,7 @@ class Client:
             return float(item["age_ms"] * _DRIFT - int(page["waited_us"]) / 1000)
 
         places = [(place, age_when_sent(pages[-1], place)) for place in summary["coverage"]]
+        aged_totals = [(total, age_when_sent(pages[-1], total)) for total in summary.get("totals", [])]
         ages = [age_when_sent(page, host) for page in pages for host in page["hosts"]]
         found = [
             Host(host["id"], host["site"], 0, host["attrs"], host["labels"])
@@ -192,7 +234,18 @@ class Client:
                 break
             allowance_ms *= 2
         stale = [place for place, age_ms in places if age_ms + elapsed_ms * _DRIFT > _COVERED_MS]
-        missing |= {place["site"] or place["region"] or "*" for place in summary["missing"] + stale}
+        totals = []
+        for total, age_ms in aged_totals:
+            if age_ms + elapsed_ms * _DRIFT <= _FRESH_MS:
+                totals.append(Total(total["key"], total["hosts"], total["sums"]))
+            else:
+                missing.add("*")
         limit_reached = summary["limit_reached"] and len(hosts) == len(found)
-        absent = [place["site"] or place["region"] for place in summary["absent"]]
-        return Answer(hosts, summary["incomplete"] or bool(missing), sorted(missing), limit_reached, absent)
+        flagging, harmless = summary["missing"], summary["absent"]
+        (harmless if limit_reached and not order_by else flagging).extend(stale)
+        missing |= {place["site"] or place["region"] or "*" for place in flagging}
+        absent = list(dict.fromkeys(place["site"] or place["region"] or "*" for place in harmless))
+        incomplete = summary["incomplete"] or bool(missing)
+        counts = summary.get("census") or {}
+        census = Census(*(counts.get(count.name, 0) for count in dataclasses.fields(Census)))
+        return Answer(hosts, incomplete, sorted(missing), limit_reached, absent, census, totals)

@@ -126,7 +126,7 @@ func (id Identity) MayCall(method string) error {
 		return id.MayControl()
 	case method == "/kestrel.v1.HostSearch/Search":
 		return id.MaySearch()
-	case method == "/kestrel.v1.HostSearch/Report":
+	case method == "/kestrel.v1.HostSearch/Report", method == "/kestrel.v1.HostSearch/Reports":
 		return id.allowIf(id.Role == RoleAgent, "report hosts")
 	}
 	return id.MayAdminister()

@@ -1,0 +1,72 @@
+// Package reservation says how parts of hosts are written as records, for the client and the node alike.
+//
+// A host names a home by a label, and reports a capacity for each thing that can be reserved. A reservation is a record of
+// that home whose key has the amounts, and it counts while its lease lasts. Its maker creates it and then lists the
+// host's reservations, and keeps it only if all fit. Of any that are kept at once, the last to be created was checked against
+// all the others, so together they fit.
+package reservation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// HomeLabel names the home of a host's reservations.
+	HomeLabel = "reserve_in"
+	// A host reports "cores_capacity", and its node adds "cores_left".
+	CapacitySuffix, LeftSuffix = "_capacity", "_left"
+	// Sweeper is the controller that takes the records of ended reservations, only to delete them.
+	Sweeper = "reservation-sweeper"
+	// MaxAmount is the largest whole number that an attribute holds exactly.
+	MaxAmount = 1 << 53
+)
+
+// Amounts are whole numbers, by name.
+type Amounts map[string]int64
+
+// Add saturates far above any capacity.
+func (a Amounts) Add(more Amounts) {
+	for name, amount := range more {
+		a[name] = min(a[name]+amount, 2*MaxAmount)
+	}
+}
+
+var escaper = strings.NewReplacer("%", "%25", "/", "%2F")
+
+// HomePrefix begins the keys of all a home's reservations.
+func HomePrefix(home string) string { return home + "/reserved/" }
+
+// HostPrefix begins the keys of one host's.
+func HostPrefix(home, host string) string { return HomePrefix(home) + escaper.Replace(host) + "/" }
+
+// Key is such as "nyc/reserved/web-7/5f3a,cores=2,gpus=1". No two reservations may have the same nonce.
+func Key(home, host string, nonce uint64, amounts Amounts) string {
+	key := fmt.Appendf(nil, "%s%x", HostPrefix(home, host), nonce)
+	for _, name := range slices.Sorted(maps.Keys(amounts)) {
+		key = fmt.Appendf(key, ",%s=%d", name, amounts[name])
+	}
+	return string(key)
+}
+
+// Parse returns a key's [HostPrefix] and amounts. Those are nil if it is no reservation's.
+func Parse(key string) (prefix string, amounts Amounts) {
+	prefix = key[:strings.LastIndexByte(key, '/')+1]
+	_, pairs, _ := strings.Cut(key[len(prefix):], ",")
+	amounts = Amounts{}
+	for pair := range strings.SplitSeq(pairs, ",") {
+		name, number, _ := strings.Cut(pair, "=")
+		amount, err := strconv.ParseUint(number, 10, 64)
+		if err != nil || amount > MaxAmount {
+			return prefix, nil
+		}
+		amounts[name] = int64(amount)
+	}
+	return prefix, amounts
+}
+
+// Held reports whether a record counts. One that was handed to a pool may have an owner again.
+func Held(owner, pool string) bool { return owner+pool != "" && !strings.HasPrefix(owner, Sweeper+"@") }

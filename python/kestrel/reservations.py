@@ -1,0 +1,90 @@
+"""Reservations of parts of hosts, in the form that docs/search.md gives."""
+
+import contextlib
+import re
+import secrets
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+from .client import Client, Host
+from .errors import Error, Held, Invalid
+from .lease import Lease
+from .session import Session
+from .transport import Message
+
+_SWEEPER = "reservation-sweeper"
+_SWEPT_AT_ONCE = 2
+_MAX_AMOUNT = 1 << 53
+_NAME = re.compile(r"[^,/]*(,[^,/=]*=[0-9]+)+")
+
+
+def reserve(
+    client: Client, session: Session, host: Host, amounts: Mapping[str, int], value: bytes = b""
+) -> Lease:
+    """Take part of a host for as long as the lease, or raise Held if too little is left.
+
+    After any error nothing stays reserved. The session must have no pool.
+    """
+    home = host.labels.get("reserve_in", "")
+    if not home or "/" in home:
+        raise Invalid(f"host {host.id!r} has no label reserve_in that names the home of its reservations")
+    if session._description["pool"] or (session._description["name"] + "@").startswith(_SWEEPER + "@"):
+        raise Invalid(f"a session that reserves can have no pool, nor the name {_SWEEPER}")
+    if not amounts:
+        raise Invalid("a reservation needs at least one amount")
+    for name, amount in amounts.items():
+        if type(amount) is not int or not 1 <= amount <= _MAX_AMOUNT:
+            raise Invalid(f"the amount of {name} is {amount!r}: it must be a whole number from 1 to 2^53")
+        if name + "_capacity" not in host.attrs:
+            raise Invalid(f"host {host.id!r} reports no {name}_capacity")
+
+    prefix = f"{home}/reserved/{host.id.replace('%', '%25').replace('/', '%2F')}/"
+    key = prefix + secrets.token_hex(8) + "".join(f",{name}={amounts[name]}" for name in sorted(amounts))
+    lease = session.create(key, value)
+    try:
+        reserved, ended = _others(client, prefix, key)
+        for name, amount in amounts.items():
+            if reserved[name] + amount > host.attrs[name + "_capacity"]:
+                raise Held(f"host {host.id!r} has too little {name} left")
+        _sweep(client, ended[:_SWEPT_AT_ONCE])
+    except BaseException:
+        with contextlib.suppress(Error):
+            lease.release()
+        raise
+    return lease
+
+
+def _others(client: Client, prefix: str, key: str) -> tuple[Counter[str], list[str]]:
+    """Return what a host's other reservations hold, and the keys of those that have ended."""
+    reserved: Counter[str] = Counter()
+    ended = []
+    for record in _records(client, prefix):
+        name = record["key"].removeprefix(prefix)
+        if record["key"] == key or not _NAME.fullmatch(name):
+            continue
+        if not (record["owner"] or record["pool"]) or record["owner"].startswith(_SWEEPER + "@"):
+            ended.append(record["key"])
+            continue
+        for pair in name.split(",")[1:]:
+            what, amount = pair.split("=")
+            reserved[what] += int(amount)
+    return reserved, ended
+
+
+def _records(client: Client, prefix: str) -> Iterator[Message]:
+    request = {"prefix": prefix}
+    while True:
+        page = client.transport.call("Ownership/List", request)
+        yield from page["records"]
+        if not page["next"]:
+            return
+        request["after"] = page["next"]
+
+
+def _sweep(client: Client, keys: list[str]) -> None:
+    """Delete records that count for nothing. If that fails, the host's next reservation tries again."""
+    if not keys:
+        return
+    with contextlib.suppress(Error), Session(client, _SWEEPER) as sweeper:
+        for key in keys:
+            client.delete(key, sweeper.acquire(key, if_exists=True).fence)

@@ -1,0 +1,34 @@
+"""Placement's queries and reservations, against a running cluster."""
+
+import contextlib
+import os
+
+import kestrel
+from test_cluster import ClusterCase
+
+
+class PlacementTest(ClusterCase):
+    def test_a_reservation_counts_until_its_lease_ends(self) -> None:
+        home, name = os.environ["KESTREL_HOME"], f"shared/{os.getpid()}"
+        where, labels = f'id = "{name}"', {"reserve_in": home}
+        self.addCleanup(self.client.report, name, {}, last=True)
+
+        def has_left(cores: int) -> bool:
+            self.client.report(name, {"cores_capacity": 5}, labels=labels)
+            with contextlib.suppress(kestrel.Invalid):
+                answer = self.client.search(where, group_by="reserve_in", sums=["cores_left"])
+                return answer.totals == [kestrel.Total(home, 1, {"cores_left": cores})]
+            return False
+
+        self.eventually(lambda: has_left(5))
+        answer = self.client.search(where, 1, order_by="cores_left", among_best=3, max_per=("site", 1))
+        self.assertGreater(answer.census.expected, 0)
+        host, session = answer.hosts[0], self.session("placer")
+        lease = kestrel.reserve(self.client, session, host, {"cores": 3})
+        self.assertRaises(kestrel.Held, kestrel.reserve, self.client, session, host, {"cores": 3})
+        self.assertRaises(kestrel.Invalid, kestrel.reserve, self.client, session, host, {"gpus": 1})
+        self.eventually(lambda: has_left(2))
+        lease.release()
+        lease = kestrel.reserve(self.client, session, host, {"cores": 5})
+        prefix = lease.key.rpartition("/")[0] + "/"
+        self.assertEqual([record.key for record in self.client.records(prefix)], [lease.key])
