@@ -1,4 +1,4 @@
-"""Reservations of parts of hosts, in the form that docs/search.md gives."""
+"""Reservations of parts of hosts, in the form that docs/placement.md gives."""
 
 import contextlib
 import re
