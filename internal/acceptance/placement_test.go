@@ -94,7 +94,8 @@ var placementTests = map[string]func(user){
 		left(4)
 		u.eventually("only the two live reservations have records", func() bool {
 			records := 0
-			for range c.List(u.Context(), client.Filter{Prefix: home + "/reserved/"}) {
+			for _, err := range c.List(u.Context(), client.Filter{Prefix: home + "/reserved/"}) {
+				require.NoError(u, err)
 				records++
 			}
 			return records == 2

@@ -148,6 +148,7 @@ func workloadFlags(flags *pflag.FlagSet, w *load.Workload) {
 	flags.BoolVar(&w.ColdStart, "cold-start", false, "start all nodes and controllers at once")
 	flags.IntVar(&w.Hosts, "hosts", w.Hosts, "hosts in the fleet, each reporting every second")
 	flags.Float64Var(&w.Queries, "queries", w.Queries, "searches a second")
+	flags.BoolVar(&w.NearClocks, "trust-near-clocks", w.NearClocks, "searches ask no other region for the time")
 	flags.IntVar(&w.ValueBytes, "value-bytes", w.ValueBytes, "the size of a value")
 	flags.IntVar(&w.MaxValueBytes, "max-value-bytes", 0, "vary values from --value-bytes up to this size")
 	flags.DurationVar(&w.TTL, "ttl", w.TTL, "the sessions' TTL (default: the library's)")

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
 	"example.com/kestrel/internal/node/threads"
@@ -39,8 +40,8 @@ func (l *layout) searchWorld(hosts int) searchcheck.World {
 	return world
 }
 
-func (l *layout) searchConfig(hosts int, queries float64, own sites) searchload.Config {
-	config := searchload.Config{World: l.searchWorld(hosts), Queries: queries, Addrs: map[int]string{}}
+func (l *layout) searchConfig(w load.Workload, own sites) searchload.Config {
+	config := searchload.Config{World: l.searchWorld(w.Hosts), Queries: w.Queries, NearClocks: w.NearClocks, Addrs: map[int]string{}}
 	for _, site := range own {
 		config.Addrs[int(site)] = l.fleet[site].Addr
 	}
@@ -113,7 +114,7 @@ func (d *Drill) startSearch() {
 func (d *Drill) startSearcher(region int, own sites) (err error) {
 	path := filepath.Join(d.Dir, "search-"+d.siteName(own))
 	s := &searcher{sites: own, log: path + ".history", cmd: exec.Command(d.Binary, "drill", "search-worker")}
-	assignment := searchAssignment{Config: d.searchConfig(d.Workload.Hosts, d.Workload.Queries, own), Log: s.log}
+	assignment := searchAssignment{Config: d.searchConfig(d.Workload, own), Log: s.log}
 	if d.ClientTLS {
 		assignment.Identity = d.cluster.Files.Operator()
 	}

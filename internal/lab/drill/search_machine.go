@@ -27,7 +27,7 @@ func (m Machine) runSearch(ctx context.Context, own sites, start, stop time.Time
 	ctx, cancel := context.WithDeadline(ctx, stop)
 	defer cancel()
 	sleep.For(ctx, time.Until(start)-2*searchWarmup)
-	assignment := searchAssignment{Config: m.searchConfig(m.Workload.Hosts, m.Workload.Queries, own), Log: filepath.Join(m.Dir, searchFile)}
+	assignment := searchAssignment{Config: m.searchConfig(m.Workload, own), Log: filepath.Join(m.Dir, searchFile)}
 	return assignment.run(ctx, func(*searchload.Load) {})
 }
 

@@ -54,6 +54,8 @@ type Workload struct {
 	Prepared bool    `json:"prepared_handoffs"`
 	Hosts    int     `json:"hosts"`
 	Queries  float64 `json:"queries"`
+	// NearClocks has every query trust near clocks.
+	NearClocks bool `json:"trust_near_clocks"`
 	// Value sizes are drawn evenly on a logarithmic scale between these.
 	ValueBytes    int `json:"value_bytes"`
 	MaxValueBytes int `json:"max_value_bytes"`

@@ -34,6 +34,8 @@ type Config struct {
 	World searchcheck.World `json:"world"`
 	// Queries is the rate of the whole fleet, which its sites share equally.
 	Queries float64 `json:"queries"`
+	// NearClocks has every query trust near clocks.
+	NearClocks bool `json:"near_clocks"`
 	// Addrs has the node of each of this process's sites, by index into World.Sites.
 	Addrs map[int]string `json:"addrs"`
 }
@@ -202,7 +204,7 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	answer, err := s.client.Search(ctx, client.Query{
 		Where: q.Where, Limit: q.Limit, OrderBy: q.OrderBy, Descending: q.Descending,
 		MaxAge: q.MaxAge, Count: q.Count, Sites: sites, Regions: regions, Explain: rand.IntN(explainOneIn) == 0,
-		TrustNearClocks: q.NearClocks, Per: q.Per, MaxPer: q.MaxPer, AmongBest: q.AmongBest,
+		TrustNearClocks: q.NearClocks || l.NearClocks, Per: q.Per, MaxPer: q.MaxPer, AmongBest: q.AmongBest,
 		Near: q.NearSite(l.World.Sites[s.index]), GroupBy: q.GroupBy, Sum: q.Sum(),
 	})
 	if logged.Returned = history.Now(); err != nil {

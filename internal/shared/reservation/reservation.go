@@ -17,8 +17,10 @@ import (
 const (
 	// HomeLabel names the home of a host's reservations.
 	HomeLabel = "reserve_in"
-	// A host reports "cores_capacity", and its node adds "cores_left".
-	CapacitySuffix, LeftSuffix = "_capacity", "_left"
+	// CapacitySuffix ends the name of what a host has, as in "cores_capacity".
+	CapacitySuffix = "_capacity"
+	// LeftSuffix ends that of the attribute which its node adds, as in "cores_left".
+	LeftSuffix = "_left"
 	// Sweeper is the controller that takes the records of ended reservations, only to delete them.
 	Sweeper = "reservation-sweeper"
 	// MaxAmount is the largest whole number that an attribute holds exactly.

@@ -73,6 +73,13 @@ func (n *Node) giveUpOnTimekeeper() {
 	n.peer(w.keeper).keptNoTime = true
 	w.overdue = clock.Forever
 	w.gaveUp = n.time.local
+	// A machine that is short of CPU would rather wait for one more neighbour than dial every region.
+	if n.excess() > 0 {
+		if next := n.timekeeper(); next != "" {
+			n.askTimekeeper(next)
+			return
+		}
+	}
 	for _, p := range w.panels {
 		if p.answered < w.asked && p.again == clock.Forever {
 			p.again = n.askPanel(p)
