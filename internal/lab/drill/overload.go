@@ -28,6 +28,8 @@ type spell struct {
 	greedy *worker
 	// times is the offered load as a multiple of capacity, or zero.
 	times float64
+	// messages is what the nodes sent, as a multiple of the calm's, if that was counted.
+	messages float64
 	// bystanders must not notice the spell.
 	bystanders sites
 	// victims are the nodes that were stopped on purpose.

@@ -18,6 +18,8 @@ const (
 	leastShareOfPeak = 0.8
 	// A bystander's p99 stays within this multiple of its calm's.
 	mostSlowdown = 2
+	// Lateness makes nodes send at most this multiple of the calm's messages.
+	mostMessages = 1.2
 	// After a cause has ended, latency is as in the calm within this time.
 	longestRecovery = 5 * time.Second
 )
@@ -48,6 +50,8 @@ type Spell struct {
 	// ShareOfPeak compares Done with the best of the spells that wrote at or beyond capacity.
 	ShareOfPeak float64     `json:"share_of_peak,omitempty"`
 	Bystanders  *Bystanders `json:"bystanders,omitempty"`
+	// Messages is what the nodes sent, as a multiple of the calm's.
+	Messages float64 `json:"messages_of_calm,omitempty"`
 	// Recovery is the time from the spell's start until all writes were as quick as in the calm.
 	Recovery *tally.Millis `json:"recovery_ms,omitempty"`
 }
@@ -64,7 +68,7 @@ func measureSpells(run check.Run, spells []spell, ops []history.Op, greedy map[*
 	o, peak := new(Overload), 0.0
 	calm := writeLatencies(ops, run.Start, run.CalmUntil())
 	for _, s := range spells {
-		figures := Spell{Name: s.name}
+		figures := Spell{Name: s.name, Messages: math.Round(100*s.messages) / 100}
 		if figures.Offered, figures.Done = s.throughput(greedy[s.greedy]); s.times > 0 {
 			peak = max(peak, figures.Done)
 		}
@@ -101,6 +105,7 @@ func (o *Overload) judge(s spell, figures Spell) {
 		note(&o.Missed, b.Doubts > 0, "%d leases of bystanders were in doubt", b.Doubts)
 		note(&o.broken, b.Failed > 0, "%d calls of bystanders failed", b.Failed)
 	}
+	note(&o.Missed, figures.Messages > mostMessages, "the nodes sent %v times the calm's messages", figures.Messages)
 	if took := figures.Recovery; took != nil {
 		note(&o.Missed, *took > millis(longestRecovery), "latency was back after %v", *took)
 	}
@@ -152,6 +157,9 @@ func (s spell) watchBystanders(ops []history.Op, calm map[int32]tally.Durations)
 			b.Doubts++
 		case op.Is(history.Steady) && op.Outcome != history.OK:
 			b.Failed++
+		case op.Kind == history.Write && op.Is(history.Steady) && !op.Is(history.Believed):
+			// The doubt may have begun before the spell.
+			b.Doubts = max(b.Doubts, 1)
 		}
 	}
 	for controller, latencies := range writeLatencies(ops, s.from, s.to) {
@@ -205,6 +213,9 @@ func (o *Overload) rows() (rows []Row) {
 		}
 		if b := s.Bystanders; b != nil {
 			parts = append(parts, fmt.Sprintf("bystanders: %d failed, %d doubts, p99 up to %v times the calm's", b.Failed, b.Doubts, b.Slowdown))
+		}
+		if s.Messages > 0 {
+			parts = append(parts, fmt.Sprintf("%v times the calm's messages", s.Messages))
 		}
 		if s.Recovery != nil {
 			parts = append(parts, fmt.Sprintf("calm again after %v", *s.Recovery))

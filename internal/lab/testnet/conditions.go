@@ -20,10 +20,11 @@ type faults struct {
 	RegionCuts [MaxRegions]uint64 // Bit "to" of element "from".
 	Isolated   map[netip.Addr]bool
 	SiteCuts   map[netip.Addr]map[netip.Addr]bool // By source, then destination.
+	Impaired   map[netip.Addr]*impairedLink
 }
 
 func noFaults() faults {
-	return faults{Isolated: map[netip.Addr]bool{}, SiteCuts: map[netip.Addr]map[netip.Addr]bool{}}
+	return faults{Isolated: map[netip.Addr]bool{}, SiteCuts: map[netip.Addr]map[netip.Addr]bool{}, Impaired: map[netip.Addr]*impairedLink{}}
 }
 
 // endpoint is one end of a packet's path.
@@ -37,8 +38,8 @@ type endpoint struct {
 func (f *faults) down(e endpoint) bool { return f.Dark[e.region] || f.Isolated[e.addr] }
 
 // blocks says whether a packet is dropped as it sets out. Unless sites are separated, traffic inside a
-// region reaches the router only when a routing rule sent it there to be dropped.
+// region reaches the router only when a routing rule sent it there to be dropped or impaired.
 func (c *conditions) blocks(from, to endpoint) bool {
-	return from.region == to.region && c.SiteRoundTrip == 0 || c.down(from) || c.down(to) ||
+	return from.region == to.region && c.SiteRoundTrip == 0 && !c.impairs(from, to) || c.down(from) || c.down(to) ||
 		c.RegionCuts[from.region]&(1<<to.region) != 0 || c.SiteCuts[from.addr][to.addr]
 }

@@ -3,7 +3,8 @@
 // runs over it, so slow start, loss recovery and silent peers cost what they cost in the field.
 //
 // Links between regions have an MTU of 1500, and their delay is good to a millisecond each way.
-// Inside a region there is no delay or loss, but for [Network.SeparateSites]. Only [Network.LimitSite] limits bandwidth. Faults are silent:
+// Inside a region there is no delay or loss, but for [Network.SeparateSites] and [Network.ImpairSite].
+// Only that and [Network.LimitSite] limit bandwidth. Faults are silent:
 // nobody gets a reset, an ICMP message or a failed send. TCP settings are those of the host.
 //
 // The router is a child process, so that the caller's scheduler and garbage collector cannot make

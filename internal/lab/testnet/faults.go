@@ -69,15 +69,12 @@ func (n *Network) IsolateSite(addr netip.Addr) error {
 		return err
 	}
 	return n.change(func(c *conditions) error {
-		if c.Isolated[addr] {
+		diverted := c.Isolated[addr] || c.Impaired[addr] != nil
+		c.Isolated[addr] = true
+		if diverted {
 			return nil
 		}
-		c.Isolated[addr] = true
-		space, neighbours := n.regions[site.region], sitesOf(site.region)
-		return errors.Join(
-			space.exempt(only(addr), only(addr)),
-			space.divert(only(addr), neighbours),
-			space.divert(neighbours, only(addr)))
+		return n.divertSite(site)
 	})
 }
 
@@ -108,7 +105,7 @@ func (n *Network) CutSitesOneWay(from, to netip.Addr) error {
 	})
 }
 
-// Heal ends every cut and all darkness. Loss and jitter stay.
+// Heal ends every cut and impairment, and all darkness. Loss and jitter stay.
 func (n *Network) Heal() error {
 	return n.change(func(c *conditions) (err error) {
 		c.faults = noFaults()

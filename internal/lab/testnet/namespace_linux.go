@@ -159,9 +159,11 @@ func switchThread(move func() error) (leave func(), err error) {
 	}, nil
 }
 
-// divert sends traffic inside the region to the router, which drops it.
+// divert sends traffic inside the region to the router, and lets in what that sends back.
 func (s *namespace) divert(from, to netip.Prefix) error {
-	return s.addRule(newRule(priorityDivert, tableRouter), from, to)
+	rule := newRule(priorityDivert, tableRouter)
+	rule.IifName = "lo"
+	return s.addRule(rule, from, to)
 }
 
 // separate sends all traffic between some addresses of the region to the router, and takes it back from there.

@@ -16,7 +16,7 @@ type Stats struct {
 	// TCP and UDP count delivered packets.
 	TCP Traffic `json:"tcp"`
 	UDP Traffic `json:"udp"`
-	// Lost counts packets dropped by SetLoss, and Cut those dropped by a partition.
+	// Lost counts packets dropped by SetLoss and ImpairSite, and Cut those dropped by a partition.
 	Lost uint64 `json:"lost"`
 	Cut  uint64 `json:"cut"`
 	// UplinkDrops counts what the queues of LimitSite dropped, inside regions too. A run of up to 45

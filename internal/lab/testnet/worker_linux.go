@@ -124,11 +124,16 @@ func (w *worker) route(packet frame) {
 		return
 	}
 	packets := int(packet.onWire().Packets)
-	if c.blocks(endpoint{w.region, packet.source()}, to) {
+	from := endpoint{w.region, packet.source()}
+	if c.blocks(from, to) {
 		w.stats.Cut += uint64(packets)
 		return
 	}
 	due := w.dueTick(c, packet, to.region)
+	if c.impairs(from, to) {
+		w.routeImpaired(c, packet, from, to, due)
+		return
+	}
 
 	// Each segment of a run takes its own chance of loss. Those between two losses go on together.
 	first := 0
@@ -146,6 +151,23 @@ func (w *worker) route(packet frame) {
 		w.launch(packet, to, due)
 	} else if first < packets {
 		w.launch(packet.copySegments(w.scratch[:], first, packets), to, due)
+	}
+}
+
+// routeImpaired gives each segment of a run its own fate.
+func (w *worker) routeImpaired(c *conditions, run frame, from, to endpoint, due int64) {
+	segments := int(run.onWire().Packets)
+	for segment := range segments {
+		packet := run
+		if segments > 1 {
+			packet = run.copySegments(w.scratch[:], segment, segment+1)
+		}
+		delay, arrives := c.cross(from, to, packet.onWire().Bytes)
+		if arrives && rand.Float64() >= c.Loss {
+			w.launch(packet, to, due+int64(delay/tick))
+		} else {
+			w.stats.Lost++
+		}
 	}
 }
 
