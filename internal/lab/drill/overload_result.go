@@ -66,6 +66,7 @@ type Bystanders struct {
 
 func measureSpells(run check.Run, spells []spell, ops []history.Op, greedy map[*worker][]history.Op) *Overload {
 	o, peak := new(Overload), 0.0
+	native := withoutInherited(ops, run.Start)
 	calm := writeLatencies(ops, run.Start, run.CalmUntil())
 	for _, s := range spells {
 		figures := Spell{Name: s.name, Messages: math.Round(100*s.messages) / 100}
@@ -73,7 +74,7 @@ func measureSpells(run check.Run, spells []spell, ops []history.Op, greedy map[*
 			peak = max(peak, figures.Done)
 		}
 		if len(s.bystanders) > 0 {
-			figures.Bystanders = s.watchBystanders(ops, calm)
+			figures.Bystanders = s.watchBystanders(ops, native, calm)
 		}
 		if s.recovery {
 			figures.Recovery = new(s.timeRecovery(ops, calm))
@@ -133,6 +134,22 @@ func (s spell) throughput(ops []history.Op) (offered, done float64) {
 	return math.Round(offered / seconds), math.Round(done / seconds)
 }
 
+// withoutInherited leaves out the leases that were pushed to their owners after some time. Their homes may be in
+// other regions, so the calm says nothing of how long their writes should take.
+func withoutInherited(ops []history.Op, since history.Time) []history.Op {
+	type lease struct {
+		record uint32
+		fence  uint64
+	}
+	inherited := map[lease]bool{}
+	for _, op := range ops {
+		if op.Kind == history.Grant && op.Is(history.Pushed) && op.End >= since {
+			inherited[lease{op.Record, op.Fence}] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool { return inherited[lease{op.Record, op.Fence}] })
+}
+
 // writeLatencies has, for each controller, the steady writes that were due in a stretch of time.
 func writeLatencies(ops []history.Op, from, to history.Time) map[int32]tally.Durations {
 	latencies := map[int32]tally.Durations{}
@@ -146,7 +163,7 @@ func writeLatencies(ops []history.Op, from, to history.Time) map[int32]tally.Dur
 	return latencies
 }
 
-func (s spell) watchBystanders(ops []history.Op, calm map[int32]tally.Durations) *Bystanders {
+func (s spell) watchBystanders(ops, native []history.Op, calm map[int32]tally.Durations) *Bystanders {
 	b := new(Bystanders)
 	// A read's history names the owner and not the reader, so reads count only if all stand by.
 	everyone := len(s.bystanders) >= len(calm)
@@ -162,7 +179,7 @@ func (s spell) watchBystanders(ops []history.Op, calm map[int32]tally.Durations)
 			b.Doubts = max(b.Doubts, 1)
 		}
 	}
-	for controller, latencies := range writeLatencies(ops, s.from, s.to) {
+	for controller, latencies := range writeLatencies(native, s.from, s.to) {
 		if usual := calm[controller].Quantile(0.99); usual > 0 && slices.Contains(s.bystanders, controller) {
 			b.Slowdown = max(b.Slowdown, math.Round(100*float64(latencies.Quantile(0.99)/usual))/100)
 		}
