@@ -91,10 +91,13 @@ func (m *model) checkDrainsArrived(l *ledger, home string) {
 func (m *model) noteRelease(op *wire.Operation) {
 	// Whoever has written under a lease has seen it, and a recalled one is meant to leave.
 	release := op.GetRelease()
-	if r := m.records[release.Key]; release.Unseen && r.pushed && r.sequence == 0 && r.holder == op.Session {
+	r := m.records[release.Key]
+	unused := r.pushed && r.sequence == 0 && r.holder == op.Session
+	if unused && release.Unseen {
 		m.overtaken = append(m.overtaken, op)
 	}
-	if release.To != "" {
+	// A grant that is given back takes its bundle along.
+	if release.To != "" || unused && release.ToPool && !release.Unseen {
 		m.noteRecall(release.Key)
 	}
 }
