@@ -27,11 +27,14 @@ type catchUp struct {
 // notePace runs at each tick, with the time since the last.
 func (r *Replica) notePace(elapsed time.Duration) {
 	s := &r.pacing
-	if r.Strained() {
+	if r.strained() {
 		s.strainedAt = r.now
 	}
 	s.rate, s.volume = (3*s.rate+int(float64(r.volume-s.volume)/elapsed.Seconds()))/4, r.volume
 }
+
+// strained reports whether the node is often late, or has just stalled.
+func (r *Replica) strained() bool { return r.Strained() || r.Longest > TickPeriod/2 }
 
 // planCatchUp takes whether a quorum works without the peers that lag.
 func (r *Replica) planCatchUp(quorate bool) {

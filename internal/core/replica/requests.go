@@ -104,7 +104,7 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 	reply := &wire.Reply{
 		Id: c.id, Group: uint64(r.Group), Outcome: outcome, Body: body,
 		Leader: r.named(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
-		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.ownDelay() > 0,
+		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.LeaderStarved() || r.Starved && r.role == raft.StateLeader,
 	}
 	r.noteHold(reply)
 	if c.sequence != 0 {

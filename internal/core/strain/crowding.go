@@ -8,6 +8,8 @@ const MostCrowding = 3
 // A failover's burst needs about half of a machine. These are shares of its cores' time.
 const (
 	crowdedAbove = 0.55
+	// A machine that has been full counts as such until it has clearly more time.
+	fullAbove, fullDownTo = 0.9, 0.75
 	// One step less costs up to a third more, and all of them up to double. Neither may crowd the machine again.
 	easedBelow = 0.4
 	idleBelow  = 0.25
@@ -29,4 +31,5 @@ func (g *Gauge) Used(share float64, now time.Duration) {
 		g.crowding = max(g.crowding-1, 0)
 	}
 	g.wasBusy = busy
+	g.full = share > fullAbove || g.full && share > fullDownTo
 }

@@ -81,7 +81,7 @@ type groupState struct {
 	// applied is a log index that a replica with a leader reported at ledAt.
 	applied uint64
 	ledAt   time.Time
-	// starvedAt is when a replica last said that the group is short of processor time.
+	// starvedAt is when a replica last said that the leader is short of processor time.
 	starvedAt time.Time
 	// called counts the calls since calledAt that found no connection.
 	called   int
@@ -151,16 +151,19 @@ func (c *Caller) refreshVoters(g *groupState) {
 // waits might now do better. The attempt that it answers may be nil.
 func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *attempt) (news bool) {
 	now := c.now
-	if reply.Starved {
-		g.starvedAt, c.starvedAt = now, now
-	}
 	// Terms fall when a group is restored from a backup, so an old high one is not held to.
 	if reply.Leader != "" && (reply.Term >= g.term || !g.fresh(now)) {
 		news = reply.Term != g.term || reply.Leader != g.leader
+		if news {
+			c.forgetStarvation(g)
+		}
 		if reply.Leader == site || !g.fresh(now) || reply.Applied > g.applied {
 			g.applied = reply.Applied
 		}
 		g.leader, g.term, g.ledAt = reply.Leader, reply.Term, now
+	}
+	if reply.Starved {
+		g.starvedAt, c.starvedAt = now, now
 	}
 	if news || len(reply.Voters) > 0 {
 		c.refreshVoters(g)
@@ -216,6 +219,19 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 		v.unfit = reply.Leader == "" || reply.Status != nil && (!reply.Status.Standing || reply.Status.Lagging && reply.Leader != site)
 	}
 	return news || v.usable(now) && (!wasUsable || v.way() != wasWay)
+}
+
+// forgetStarvation is for a group with a new leader, which will say how it fares.
+func (c *Caller) forgetStarvation(g *groupState) {
+	if c.starved {
+		return
+	}
+	g.starvedAt, c.starvedAt = time.Time{}, time.Time{}
+	for _, other := range c.groups {
+		if other.starvedAt.After(c.starvedAt) {
+			c.starvedAt = other.starvedAt
+		}
+	}
 }
 
 // nearest chooses the usable voter with the least penalty, direct ones first, or returns nil.

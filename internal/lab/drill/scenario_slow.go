@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/config/topology"
-	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/testnet"
@@ -96,7 +94,7 @@ type role struct {
 var slowRoles = []role{
 	{"a plain node", func(d *Drill) sites { return d.plainest(d.region(0)) }},
 	{"a member of a search group", func(d *Drill) sites { return d.plainest(d.numbers(d.searchLayout().Own.Groups[0].Usual()...)) }},
-	{"a sponsor", func(d *Drill) sites { return d.plainest(d.sponsors()) }},
+	{"a sponsor", func(d *Drill) sites { return d.plainest(d.firstSponsors()) }},
 	{"the root's first voter", func(d *Drill) sites { return d.voters(d.parents[0])[:1] }},
 	{"a follower in another region", func(d *Drill) sites { return without(d.voters(d.cells[0]), d.region(0))[:1] }},
 	{"the surveyor, a follower", func(d *Drill) sites { return d.voters(d.cells[0])[1:2] }},
@@ -137,20 +135,13 @@ func eachRole(name, fault string, afflict func(d *Drill, victim sites, length ti
 	}
 }
 
-// sponsors are those of the first site's sessions.
-func (l *layout) sponsors() (found sites) {
-	geography := permit.Layout{Topology: func() *topology.Topology { return l.topology }}
-	for _, voter := range l.cells[0].Voters {
-		post := permit.Post{Region: l.topology.RegionOf(voter)}
-		found = append(found, l.number[geography.Candidates(l.fleet[0].Name, post)[0]])
-	}
-	return found
-}
+// firstSponsors are those in the first region.
+func (l *layout) firstSponsors() sites { return l.numbers(l.sponsors(l.regionName(0))...) }
 
 // plainest picks one of the sites: if it can, one that has no replica and sponsors nobody.
 func (l *layout) plainest(set sites) sites {
 	free := without(set, without(l.all(), l.withoutReplica()))
-	return slices.Concat(without(free, l.sponsors()), free, set)[:1]
+	return slices.Concat(without(free, l.firstSponsors()), free, set)[:1]
 }
 
 // presentLeader is the site that leads the first cell now.

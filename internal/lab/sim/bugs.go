@@ -37,6 +37,8 @@ const (
 	hidesDeclines  bug = "a cell that does not know who declines"
 	// shortensPermits has a node believe in a permit for longer than it told the cell.
 	shortensPermits bug = "a permit that the cell takes for shorter"
+	// ignoresStrain has every node take itself to be well.
+	ignoresStrain bug = "nodes that do not know that they are starved"
 	// ignoresHold has callers learn of an expiry as soon as it is applied.
 	ignoresHold bug = "heirs that do not wait"
 )

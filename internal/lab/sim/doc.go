@@ -10,5 +10,7 @@
 // replica applies it, and compares every replica and checkpoint with it. The model (model.go) knows
 // only the promises, and judges each entry, each answer and each controller's belief.
 //
+// Work takes no time, unless a script puts nodes on a shared processor (processor.go).
+//
 // The same seed gives the same run, message for message, for as long as the code is the same.
 package sim

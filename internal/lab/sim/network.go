@@ -95,6 +95,7 @@ func (n *network) send(from *site, to string, path replica.Path, kind transport.
 		return
 	}
 	w.counts.Messages++
+	from.charge(sendCost + byteCost*time.Duration(len(payload)))
 	var header [10]byte
 	binary.LittleEndian.PutUint64(header[:], uint64(w.now))
 	header[8], header[9] = byte(from.number), byte(p.to.number)

@@ -11,8 +11,16 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// stumble pauses the leader for less than it takes to replace it.
+// strainFollowers has their nodes find their timers a little late from now on, as on a full machine. None could then do better than the leader.
+func (s scene) strainFollowers() {
+	for _, follower := range s.except(s.cell.leader()) {
+		follower.lateness = 30 * time.Millisecond
+	}
+}
+
+// stumble pauses the leader of strained followers for less than it takes to replace it.
 func (s scene) stumble() *site {
+	s.strainFollowers()
 	leader := s.cell.leader()
 	s.pauseSite(leader, 750*time.Millisecond)
 	s.runFor(1200 * time.Millisecond)
@@ -104,9 +112,10 @@ func TestAReadIsAnsweredThoughItsQuorumTakesLongerThanItsRetry(t *testing.T) {
 	})
 }
 
-func TestAStarvedLeaderIsKeptUntilItDies(t *testing.T) {
+func TestAStarvedLeaderOfStrainedFollowersIsKeptUntilItDies(t *testing.T) {
 	scriptIn(t, threeRegions(), 1, func(s scene) {
 		s.runFor(5 * time.Second)
+		s.strainFollowers()
 		leader := s.cell.leader()
 		starve := func() {
 			for range 20 {

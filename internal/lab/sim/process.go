@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+)
 
 const million = 1_000_000
 
@@ -15,6 +19,10 @@ type process struct {
 	// The clock gains drift parts per million on true time.
 	drift  int64
 	offset time.Duration
+	// With a processor, its steps wait for their turns. It is enlisted while any do.
+	processor *processor
+	steps     deque.Deque[func()]
+	enlisted  bool
 }
 
 func (w *world) newProcess() process {
@@ -30,7 +38,7 @@ func (p *process) running() bool { return p.up && p.pausedUntil == 0 }
 // run acts now, or when the pause ends, or never if the process is dead.
 func (p *process) run(action func()) {
 	if p.running() {
-		action()
+		p.perform(action)
 	} else if p.up {
 		p.backlog = append(p.backlog, action)
 	}
@@ -71,5 +79,6 @@ func (p *process) resume() {
 
 func (p *process) kill() {
 	p.up, p.pausedUntil, p.backlog = false, 0, nil
+	p.steps.Clear()
 	p.life++
 }

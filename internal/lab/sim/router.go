@@ -153,6 +153,10 @@ func (r *router) Hub(id group.ID) string {
 
 func (r *router) dial(to string) {
 	if other := r.site.w.byName[to]; other != nil && r.site.w.network.linked(r.site, other) {
+		if !r.Connected(to) {
+			r.site.charge(handshakeCost)
+			other.charge(handshakeCost)
+		}
 		r.dialled[to] = other.router
 	}
 }

@@ -31,6 +31,8 @@ type site struct {
 	bulkUntil time.Duration
 	// linkDelay is what the site's link adds to every message, each way.
 	linkDelay time.Duration
+	// lateness is the least that the node finds its timers to have.
+	lateness time.Duration
 	// savesStall holds up the writes of the state alone.
 	savesStall bool
 	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.
@@ -98,6 +100,7 @@ func (s *site) start() {
 	s.up, s.replies = true, map[uint64]func(*wire.Reply){}
 	s.offset -= s.clock()
 	s.router, s.gauge = s.newRouter(), strain.Gauge{}
+	s.sampleStrain()
 	s.exposed = replica.Exposures{}
 	s.permits = s.newPermits()
 	for cell := range cellCount {
@@ -127,6 +130,7 @@ func (s *site) reboot() {
 
 func (s *site) deliver(p packet) {
 	s.run(func() {
+		s.charge(byteCost * time.Duration(len(p.payload)))
 		switch p.kind {
 		case transport.KindGroup:
 			s.toMember(p)
@@ -198,10 +202,4 @@ func (s *site) ToVoter(to string, envelope *wire.Envelope) {
 func (s *site) ToNode(to string, message *wire.RenewalMessage) {
 	s.w.tellMessage(s, to, message)
 	s.w.network.send(s, to, replica.PathDatagram, transport.KindRenewal, wire.Encode(message))
-}
-
-func (s *site) strain(now time.Duration) strain.Reading {
-	reading := s.gauge.Read(now)
-	reading.Crowding = max(reading.Crowding, s.crowding)
-	return reading
 }

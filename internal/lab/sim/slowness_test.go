@@ -35,6 +35,34 @@ func TestALeaderWithASlowLinkGivesWayAndGetsNothingBackUntilItIsWell(t *testing.
 	}
 }
 
+func TestALeaderThatAloneStuttersIsReplacedAndGetsNothingBack(t *testing.T) {
+	const ms = time.Millisecond
+	for _, stall := range []time.Duration{400 * ms, 500 * ms, 900 * ms, 1500 * ms, 4000 * ms} {
+		for _, run := range []time.Duration{10 * ms, 600 * ms} {
+			scriptIn(t, threeRegions(), 1, func(s scene) {
+				s.runFor(10 * time.Second)
+				owner, _ := s.owner("C2", 0)
+				stuttering := s.cell.leader()
+				var pause func()
+				pause = func() {
+					s.pauseSite(stuttering, stall)
+					s.after(stall+run, pause)
+				}
+				pause()
+				s.keepWriting(owner, 3*time.Second, func() {})
+				if stall < 500*ms {
+					// A leader with so little work sleeps through up to half of such a stall, and needs more of them to tell.
+					s.keepWriting(owner, 2*time.Second, func() {})
+				}
+				next := s.cell.leader()
+				require.NotNil(t, next, "%v %v", stall, run)
+				require.NotSame(t, stuttering, next, "%v %v", stall, run)
+				s.keepWriting(owner, 90*time.Second, func() { require.NotSame(t, stuttering, s.cell.leader(), "%v %v", stall, run) })
+			})
+		}
+	}
+}
+
 func TestALeaderStaysWhenEveryLinkIsAsSlow(t *testing.T) {
 	script(t, func(s scene) {
 		s.runFor(10 * time.Second)

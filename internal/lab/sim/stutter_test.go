@@ -7,8 +7,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// stutter pauses the leader again and again, until it says that it is starved and for ever after.
+// stutter pauses the leader again and again, until it says that it is starved and for ever after. Its followers are strained, so it stays.
 func (s scene) stutter() *site {
+	s.strainFollowers()
 	leader := s.cell.leader()
 	var pause func()
 	pause = func() {
