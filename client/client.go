@@ -44,6 +44,8 @@ type Client struct {
 	reached bool
 	// reader, if set, has served reads that the current node did not.
 	reader atomic.Pointer[node]
+	// hedges has an element for each read that has gone to another node only because it is late.
+	hedges chan struct{}
 	// sessions has the running sessions as its keys.
 	sessions sync.Map
 
@@ -73,7 +75,7 @@ func WithTimeout(timeout time.Duration) Option { return func(s *settings) { s.ti
 // Dial returns a client of the nodes at addrs, each host:port. It connects on first use, to the
 // first node that answers, moves down the list when that node fails, and returns when the first serves again.
 func Dial(addrs []string, options ...Option) (*Client, error) {
-	c := &Client{settings: settings{timeout: limits.RequestTimeout}, nodes: map[string]*node{}}
+	c := &Client{settings: settings{timeout: limits.RequestTimeout}, nodes: map[string]*node{}, hedges: make(chan struct{}, mostHedges)}
 	for _, option := range options {
 		option(&c.settings)
 	}

@@ -9,6 +9,10 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 )
 
+// A client takes only so many late reads to a second node at once. If that answers one, all go there. If it
+// is as slow, a thousand late reads have cost the fleet four more.
+const mostHedges = 4
+
 // read is repeat for a call that changes nothing.
 func read[T any](ctx context.Context, c *Client, call func(context.Context, kestrelv1.OwnershipClient) (T, error)) (T, error) {
 	return askAround(ctx, c, func(ctx context.Context, find nodeFinder) (value T, err error) {
@@ -41,23 +45,37 @@ func askAround[T any](ctx context.Context, c *Client, call func(context.Context,
 	}
 	deadline, _ := ctx.Deadline()
 	last := c.reader.Load()
+	first, hedged := last, false
+	defer func() {
+		if hedged {
+			<-c.hedges
+		}
+	}()
 	go ask(last)
 	for unasked, waiting := len(c.listed)-1, 1; ; unasked, waiting = unasked-1, waiting+1 {
+		var hedge chan<- struct{}
 		for overdue := false; !overdue; {
 			var turnEnds <-chan time.Time
-			if unasked > 0 && ctx.Err() == nil {
+			mayAsk := unasked > 0 && ctx.Err() == nil
+			if mayAsk && hedge == nil {
 				turnEnds = time.After(turnLength(deadline, unasked+1))
 			}
 			select {
 			case <-turnEnds:
+				overdue, hedge = hedged, c.hedges
+			case hedge <- struct{}{}:
 				overdue = true
+				hedged = c.reader.Load() == first
+				if !hedged {
+					<-c.hedges
+				}
 			case a := <-answers:
 				if !passing(a.err) {
 					c.readFrom(a.from)
 					return a.value, a.err
 				}
 				waiting--
-				if overdue = turnEnds != nil && a.from != nil; !overdue && waiting == 0 {
+				if overdue = mayAsk && a.from != nil; !overdue && waiting == 0 {
 					return a.value, a.err
 				}
 			}

@@ -96,6 +96,38 @@ func TestASlowReadKeepsItsWholeTimeAndMovesNoSession(t *testing.T) {
 	})
 }
 
+func TestLateReadsAllGoToAnotherNodeOnlyIfThatAnswers(t *testing.T) {
+	const reads = 50
+	for _, prompt := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			hang := func(ctx context.Context) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			var asked, answered atomic.Int32
+			c := dialReadNodes(t, hang, func(ctx context.Context) error {
+				if asked.Add(1); prompt {
+					return nil
+				}
+				return hang(ctx)
+			})
+			for range reads {
+				go func() {
+					if _, err := c.Get(t.Context(), key); err == nil {
+						answered.Add(1)
+					}
+				}()
+			}
+			time.Sleep(14 * time.Second)
+			if prompt {
+				require.EqualValues(t, reads, answered.Load())
+			} else {
+				require.EqualValues(t, 4, asked.Load())
+			}
+		})
+	}
+}
+
 func TestAReadPastANodeThatIsDownMovesNoSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var back atomic.Bool
