@@ -24,11 +24,16 @@ func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
 	hear("c", 80*time.Millisecond)
 	r.addPeer("d")
 	r.addPeer("e")
-	require.Zero(t, offer(), "to a leader that is well")
-	r.peer("a").heartbeat.Slow = true
+	require.Zero(t, offer(), "to another follower")
+	r.election.leaderSite = "a"
 	require.Equal(t, time.Hour, offer(), "with a bare majority")
 	hear("d", 120*time.Millisecond)
 	require.Equal(t, 120*time.Millisecond, offer())
+	r.Full = true
+	require.Equal(t, 120*time.Millisecond, offer(), "from a full machine, to a leader with a slow link")
+	r.peer("a").heartbeat.Starved = true
+	require.Zero(t, offer(), "from a full machine, to a leader that lacks processor time")
+	r.Full = false
 	r.pacing.strainedAt = r.now - time.Second
 	require.Zero(t, offer(), "from a node that is short of processor time itself")
 }

@@ -77,9 +77,12 @@ func answerLate(d *Drill) {
 
 // messageRate counts, over one spell, what all nodes receive from each other in a second.
 func (d *Drill) messageRate() (rate float64) {
-	before := d.countMessages()
+	before, err := countMessages(d.ctx, d.cluster)
+	d.expect(err)
 	d.sleep(cmp.Or(d.FaultFor, slowSpell))
-	for i, now := range d.countMessages() {
+	after, err := countMessages(d.ctx, d.cluster)
+	d.expect(err)
+	for i, now := range after {
 		rate += (now.received - before[i].received) / now.at.Sub(before[i].at).Seconds()
 	}
 	return rate
