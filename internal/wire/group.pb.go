@@ -1425,6 +1425,8 @@ type Heartbeat struct {
 	CommitMs uint32 `protobuf:"varint,85,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
 	// How long it did take, if it has lately given way for that.
 	LedSlowlyMs uint32 `protobuf:"varint,86,opt,name=led_slowly_ms,json=ledSlowlyMs,proto3" json:"led_slowly_ms,omitempty"`
+	// The sender's machine has no processor time to spare.
+	Full bool `protobuf:"varint,87,opt,name=full,proto3" json:"full,omitempty"`
 	// The sender's high-water mark of the receiver.
 	HighWater     *HighWater `protobuf:"bytes,90,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1746,6 +1748,13 @@ func (x *Heartbeat) GetLedSlowlyMs() uint32 {
 		return x.LedSlowlyMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 func (x *Heartbeat) GetHighWater() *HighWater {
@@ -3352,7 +3361,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xda\t\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xee\t\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3400,7 +3409,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"successors\x18T \x03(\tR\n" +
 	"successors\x12\x1b\n" +
 	"\tcommit_ms\x18U \x01(\rR\bcommitMs\x12\"\n" +
-	"\rled_slowly_ms\x18V \x01(\rR\vledSlowlyMs\x126\n" +
+	"\rled_slowly_ms\x18V \x01(\rR\vledSlowlyMs\x12\x12\n" +
+	"\x04full\x18W \x01(\bR\x04full\x126\n" +
 	"\n" +
 	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +

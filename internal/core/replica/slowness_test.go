@@ -12,6 +12,7 @@ import (
 func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
 	r := &Replica{Config: Config{Site: "b"}, now: time.Minute}
 	r.membership.voterSites, r.pacing.strainedAt = []string{"a", "b", "c", "d", "e"}, longAgo
+	r.lag.keepsUp = true
 	hear := func(site string, roundTrip time.Duration) {
 		r.addPeer(site).echo = echo{sentAt: r.now - roundTrip, roundTrip: roundTrip}
 	}
@@ -29,11 +30,9 @@ func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
 	require.Equal(t, time.Hour, offer(), "with a bare majority")
 	hear("d", 120*time.Millisecond)
 	require.Equal(t, 120*time.Millisecond, offer())
-	r.Full = true
-	require.Equal(t, 120*time.Millisecond, offer(), "from a full machine, to a leader with a slow link")
-	r.peer("a").heartbeat.Starved = true
-	require.Zero(t, offer(), "from a full machine, to a leader that lacks processor time")
-	r.Full = false
+	r.lag.keepsUp = false
+	require.Zero(t, offer(), "from a follower that lags")
+	r.lag.keepsUp = true
 	r.pacing.strainedAt = r.now - time.Second
 	require.Zero(t, offer(), "from a node that is short of processor time itself")
 }
