@@ -26,6 +26,23 @@ func (c *Cell) expectBurst() {
 	}
 }
 
+// redirectSubscribers tells the sites of live sessions, once, that the voter at which they may wait has fallen silent or
+// started again. A silence is told of 0.3 s before the grants of the controllers that went with it.
+func (c *Cell) redirectSubscribers() {
+	lost := c.TakeLost()
+	if len(lost) == 0 {
+		return
+	}
+	told := map[string]bool{}
+	c.state.Sessions(func(session lease.Session) bool {
+		if !told[session.Site] && c.stands(session, heard) {
+			told[session.Site] = true
+			c.TellOfLost(session.Site, lost)
+		}
+		return true
+	})
+}
+
 // prepareBurst reads ahead some values of unheard owners, and reports whether there are more. Heirs
 // are chosen near the leader, so only a replica there, at which they wait, will be asked for them.
 func (c *Cell) prepareBurst() bool {

@@ -90,6 +90,7 @@ func (c *Cell) advance() time.Duration {
 	if busy {
 		next = c.advanceReplica()
 	}
+	c.redirectSubscribers()
 	if c.prepareBurst() {
 		return c.now
 	}

@@ -25,6 +25,7 @@ type streams struct {
 	askers []asker
 	leader string
 	term   uint64
+	seated bool
 }
 
 type asker struct {
@@ -93,13 +94,15 @@ func (r *Replica) noteAsker(c caller) {
 	}
 }
 
-// announceLeader spares the sites that wait for an election the time until their next ping.
+// announceLeader spares the sites that wait for an election the time until their next ping. The winner of a
+// recovery election turns their frames down until it is seated, a round trip or two later, and so tells them again.
 func (r *Replica) announceLeader() {
 	s, leader := &r.streams, r.named()
-	if leader == s.leader && r.identity.Term == s.term {
+	if leader == s.leader && r.identity.Term == s.term && r.seated() == s.seated {
 		return
 	}
-	if s.leader, s.term = leader, r.identity.Term; leader == "" {
+	s.leader, s.term, s.seated = leader, r.identity.Term, r.seated()
+	if leader == "" {
 		return
 	}
 	for _, a := range s.askers {

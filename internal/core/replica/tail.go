@@ -18,8 +18,7 @@ const maxTailBytes = 4 * maxAppendBytes
 // A log that ends in the present term is a prefix of the leader's, so this sends only what the leader could have.
 func (r *Replica) shareTail() {
 	term, last := r.log.last()
-	silence := r.now - r.election.ledAt
-	if r.role != raft.StateFollower || r.leader == 0 || term != r.identity.Term || silence < missedAfter || silence > suspectAfter {
+	if r.role != raft.StateFollower || r.leader == 0 || term != r.identity.Term || r.ledWithin(missedAfter) || r.now-r.election.ledAt > suspectAfter {
 		return
 	}
 	survivor := func(p *peer) bool {

@@ -140,6 +140,12 @@ func (c *Caller) settleAtNearest(u *Subscription) bool {
 		c.recheck(g, u.voter)
 		c.recheckNearer(g, u.voter)
 	}
+	for _, v := range g.voters {
+		// One that was asked as the group started would otherwise pass for unfit until it was needed.
+		if v.unfit && v.roundTrip == u.voter.roundTrip {
+			c.recheck(g, v)
+		}
+	}
 	c.reached(u.reviewAt)
 	c.renew(u)
 	return true

@@ -180,6 +180,10 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	for _, peer := range reply.Status.GetPeers() {
 		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > missedAfter {
 			v.missedAt, news = now, news || now.Sub(v.missedAt) > missedAfter
+			// A replica that its leader does not hear gets no grants to pass on, even if it lives.
+			if reply.Leader == site && !reply.Starved && c.desert(g, v) {
+				news = true
+			}
 		}
 	}
 	v := g.voter(site)
@@ -192,7 +196,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 			v.heardLeaderAt = v.heardLeaderAt.Add(-time.Duration(reply.Status.Peers[i].SilentMs) * time.Millisecond)
 		}
 	}
-	wasUsable, wasWay := v.usable(now), v.way()
+	wasUsable, wasUnfit, wasWay := v.usable(now), v.unfit, v.way()
 	if v.heardAt = now; via == "" {
 		v.door = ""
 	}
@@ -217,6 +221,9 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 		}
 	case wire.Reply_OK:
 		v.unfit = reply.Leader == "" || reply.Status != nil && (!reply.Status.Standing || reply.Status.Lagging && reply.Leader != site)
+	}
+	if wasUnfit && !v.unfit || news && reply.Leader == site {
+		c.reconsider(g, v.roundTrip)
 	}
 	return news || v.usable(now) && (!wasUsable || v.way() != wasWay)
 }

@@ -80,8 +80,6 @@ func TestAControllerThatComesAfterALinkHasFailedIsConfirmed(t *testing.T) {
 }
 
 func TestRestartsOfVotersDoNotRestartALongTTL(t *testing.T) {
-	// A restart loses the waiter's subscription, which its node notices at the next touch.
-	await := knownLate(t, 2*time.Second)
 	for _, restarted := range [][]string{{"B1", "C1", "D1"}, {"A1", "B1", "C1", "D1"}} {
 		script(t, func(s scene) {
 			owner, _ := s.owner("B2", limits.MaximumTTL)
@@ -94,7 +92,7 @@ func TestRestartsOfVotersDoNotRestartALongTTL(t *testing.T) {
 				site.start()
 				s.runFor(time.Second)
 			}
-			await(s, died+13*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
+			s.await(died+13*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
 		})
 	}
 }

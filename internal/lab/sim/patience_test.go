@@ -77,6 +77,10 @@ func TestALateLeaderCausesNoPadding(t *testing.T) {
 		command := wire.Encode(&wire.Command{Operations: []*wire.Operation{{Identity: strings.Repeat("x", 300<<10)}}})
 		s.cell.leader().members[0].core.Propose(command, 0, func(bool) {})
 		s.runFor(5 * time.Second)
+		before := map[*site]int{}
+		for _, voter := range s.cell.voters() {
+			before[voter] = voter.warmed
+		}
 		// The leader's neighbour gets the longest log, and so the first turn to stand.
 		leader := s.cell.leader()
 		for _, far := range slices.Concat(s.region(1), s.region(2)) {
@@ -87,7 +91,8 @@ func TestALateLeaderCausesNoPadding(t *testing.T) {
 		s.pauseSite(leader, 900*time.Millisecond)
 		s.runFor(3 * time.Second)
 		for _, voter := range s.cell.voters() {
-			require.Equal(t, voter.region == 1, voter.warmed > 0, "only the successor's region keeps its links warm: %s", voter)
+			require.Equal(t, voter.region == 1, voter.warmed > 1<<20, "only the successor's region prepares for a burst: %s", voter)
+			require.Equal(t, before[voter], voter.warmed, "%s", voter)
 		}
 	})
 }

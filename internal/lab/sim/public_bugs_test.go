@@ -53,8 +53,13 @@ func TestElectionDoesNoWorkPerLease(t *testing.T) {
 		old.crash()
 		s.await(3*time.Second, "a new leader", func() bool { return s.cell.leader() != nil })
 		s.runFor(3 * time.Second)
-		require.Equal(t, before+1, s.cell.last(), "an election costs one entry")
-		require.Empty(t, s.cell.pages[s.cell.last()].entry.Data)
+		require.Empty(t, s.cell.pages[before+1].entry.Data)
+		require.LessOrEqual(t, s.cell.last(), before+3, "one touch is due, and another names a new sponsor")
+		for index := before + 2; index <= s.cell.last(); index++ {
+			command := decode[wire.Command](decode[wire.Proposal](s.cell.pages[index].entry.Data).Command)
+			require.Len(t, command.Operations, 1)
+			require.NotNil(t, command.Operations[0].GetTouch(), "an election costs one entry")
+		}
 		s.keeps(owner, h)
 	})
 }

@@ -10,6 +10,47 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// The waiter's subscription is at C1, the only voter of its region, which falls silent together with the owner.
+func TestAnHeirLeavesASilentReplicaBeforeItsGrantIsDue(t *testing.T) {
+	for seed := range uint64(8) {
+		scriptIn(t, plainShape(), seed, func(s scene) {
+			owner, _ := s.owner("A2", 0)
+			waiter := s.waiter("C2")
+			s.runFor(12 * time.Second)
+			owner.die()
+			s.byName["C1"].crash()
+			s.awaitMoment(15*time.Second, "the expiry", func() bool { return s.counts.Expiries > 0 })
+			s.awaitMoment(600*time.Millisecond, "the grant", func() bool { return waiter.holding(key) != nil })
+		})
+	}
+}
+
+func TestWritesResumeWithinAFewRoundTripsOfTheirLeadersCrash(t *testing.T) {
+	for seed := range uint64(8) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			s.operator.desire(0, []string{"A1", "A2", "B1", "B2", "C1"})
+			owner, h := s.owner("A2", 0)
+			leader, farthest := s.cell.leader(), time.Duration(0)
+			leader.crash()
+			op := owner.write(false, h)
+			for _, other := range s.except(leader) {
+				roundTrip := s.network.roundTrips[leader.region][other.region]
+				farthest = max(farthest, roundTrip)
+				other.after(roundTrip*3/2+10*time.Millisecond, func() { other.isRefusedBy(leader) })
+			}
+			// The word of the crash, the vote, the winner's first entry and the write's own.
+			s.awaitMoment((2+1+1+1)*farthest+100*time.Millisecond, "the write", func() bool { return op.result != nil })
+		})
+	}
+}
+
+func (s *site) isRefusedBy(other *site) {
+	s.router.with(func() { s.router.core.Refused(other.name) })
+	if m := s.members[0]; m != nil {
+		m.do(func() { m.core.Gone(other.name) })
+	}
+}
+
 // C2 waits for its grant at C1, the only voter of its region, until that is gone.
 func TestAGrantIsPromptAfterItsReplicaHasGone(t *testing.T) {
 	for name, remove := range map[string]func(s scene){

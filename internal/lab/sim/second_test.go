@@ -63,8 +63,6 @@ func TestACellThatHasLostARegionOutlivesAReboot(t *testing.T) {
 
 // The owner dies with the region, and its expiry is still seconds away when a voter reboots.
 func TestALongTTLPutsOffNoBench(t *testing.T) {
-	// A reboot loses the waiter's subscription, which its node notices at the next touch.
-	await := knownLate(t, 2*time.Second)
 	for _, victim := range []string{"", "B1", "B2", "C1"} {
 		scriptIn(t, threeRegions(), 1, func(s scene) {
 			owner, _ := s.owner("A2", limits.MaximumTTL)
@@ -81,7 +79,7 @@ func TestALongTTLPutsOffNoBench(t *testing.T) {
 				// A known issue: a reboot of the new leader starts the TTL again.
 				lost = s.now
 			}
-			await(s, lost+limits.MaximumTTL+2*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
+			s.await(lost+limits.MaximumTTL+2*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
 		})
 	}
 }

@@ -52,7 +52,7 @@ type site struct {
 	// crowding stands for other work on the machine, which costs the node no time.
 	crowding int
 	exposed  replica.Exposures
-	// warmed counts the calls of Warm.
+	// warmed is the most padding that the site has asked for.
 	warmed int
 	// replies holds what to do with the answer to each request that has gone round the router.
 	replies map[uint64]func(*wire.Reply)
@@ -191,7 +191,7 @@ func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
 }
 
 // Warm implements replica.Network. Simulated links have no congestion window.
-func (s *site) Warm(string) { s.warmed++ }
+func (s *site) Warm(_ string, bytes int) { s.warmed = max(s.warmed, bytes) }
 
 // ToVoter implements permit.Network.
 func (s *site) ToVoter(to string, envelope *wire.Envelope) {

@@ -118,8 +118,13 @@ func (l *link) dialLoop() {
 			continue
 		}
 		err := l.dial()
-		if l.dialled(err); l.lane == LaneLog && errors.Is(err, syscall.ECONNREFUSED) {
-			l.transport.deliver(l.peer.name, LaneLog, message{kind: KindGone})
+		l.dialled(err)
+		switch {
+		case !errors.Is(err, syscall.ECONNREFUSED):
+		case l.lane == LaneLog:
+			l.transport.deliver(l.peer.name, l.lane, message{kind: KindGone})
+		case l.lane == LaneRequest:
+			l.transport.deliver(l.peer.name, l.lane, message{kind: KindRefused})
 		}
 	}
 }

@@ -15,6 +15,7 @@ var (
 	kindNames = map[Kind]string{
 		KindGroup: "group", KindReply: "reply", KindProxy: "forward", KindRenewal: "renewal",
 		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break", KindGone: "gone",
+		KindRefused: "refused",
 	}
 	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed", "other_release"}
 

@@ -20,6 +20,8 @@ const (
 	// KindGone is not sent either. It comes in the name of a site whose machine has refused a connection
 	// on LaneLog, so that its node is likely not running.
 	KindGone Kind = 9
+	// KindRefused is KindGone for LaneRequest.
+	KindRefused Kind = 10
 )
 
 // Lane chooses how a message travels. Each stream lane has its own connection and queue, so a

@@ -7,9 +7,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// warmBytes opens a link's congestion window enough for a cell's first writes after a failover.
-const warmBytes = 4 << 20
-
 // Messages from this size up are encoded in buffers that are used again. In a burst, fresh memory costs
 // more in page faults and collection than the copy into it does.
 const pooledBytes = 16 << 10
@@ -49,7 +46,7 @@ func (s sender) Reply(to string, path replica.Path, reply *wire.Reply) {
 	s.send(to, lanes[path], transport.KindReply, reply)
 }
 
-func (s sender) Warm(to string) { s.host.Network.Warm(to, transport.LaneLog, warmBytes) }
+func (s sender) Warm(to string, bytes int) { s.host.Network.Warm(to, transport.LaneLog, bytes) }
 
 func (s sender) ToVoter(site string, envelope *wire.Envelope) {
 	s.host.metrics.countRenewal(s.send(site, transport.LaneDatagram, transport.KindGroup, envelope))

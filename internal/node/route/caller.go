@@ -41,7 +41,7 @@ type Caller struct {
 	errands   []func()
 }
 
-// NewCaller starts to handle the node's KindReply, KindProxy and KindBreak messages.
+// NewCaller starts to handle the node's KindReply, KindProxy, KindBreak and KindRefused messages.
 func NewCaller(config Config) *Caller {
 	c := &Caller{config: config}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -58,6 +58,7 @@ func NewCaller(config Config) *Caller {
 	})
 	config.Network.Handle(transport.KindProxy, func(from string, payload []byte) { c.with(func() { c.core.Proxy(from, payload) }) })
 	config.Network.Handle(transport.KindBreak, func(site string, _ []byte) { c.with(func() { c.core.Broke(site) }) })
+	config.Network.Handle(transport.KindRefused, func(site string, _ []byte) { c.with(func() { c.core.Refused(site) }) })
 	return c
 }
 
