@@ -883,7 +883,9 @@ type Reply struct {
 	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	// The leader is short of processor time, so asking again or elsewhere would only add to that.
 	// From a leader: a voter near the receiver has fallen silent or started again, and so may have lost its subscriptions.
-	Resubscribe bool `protobuf:"varint,43,opt,name=resubscribe,proto3" json:"resubscribe,omitempty"`
+	// Replies with the same hold_id may be learned of from the same moment. One without an id only tells of that moment.
+	HoldId      uint64 `protobuf:"fixed64,44,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	Resubscribe bool   `protobuf:"varint,43,opt,name=resubscribe,proto3" json:"resubscribe,omitempty"`
 	// The replica or its leader is short of processor time, so asking again or elsewhere would only add to that.
 	Starved bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	// In the answer to a frame: when the leader next wants routine writes to arrive, if they come on the widest
@@ -1047,6 +1049,13 @@ func (x *Reply) GetNext() []byte {
 func (x *Reply) GetHoldUs() uint64 {
 	if x != nil {
 		return x.HoldUs
+	}
+	return 0
+}
+
+func (x *Reply) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
 	}
 	return 0
 }
@@ -3301,7 +3310,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\"\xea\x05\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\"\x83\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3321,7 +3330,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\banswered\x18\x0f \x01(\x04R\banswered\x12\x16\n" +
 	"\x06window\x18\x10 \x01(\x04R\x06window\x12\x12\n" +
 	"\x04next\x18\x11 \x01(\fR\x04next\x12\x17\n" +
-	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12 \n" +
+	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x17\n" +
+	"\ahold_id\x18, \x01(\x06R\x06holdId\x12 \n" +
 	"\vresubscribe\x18+ \x01(\bR\vresubscribe\x12\x18\n" +
 	"\astarved\x18F \x01(\bR\astarved\x12\x1c\n" +
 	"\n" +

@@ -91,6 +91,9 @@ func (c *Cell) advance() time.Duration {
 		next = c.advanceReplica()
 	}
 	c.redirectSubscribers()
+	if c.now < c.burst.overAt {
+		c.AnnounceHold()
+	}
 	if c.prepareBurst() {
 		return c.now
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/shared/limits"
@@ -13,6 +14,8 @@ import (
 type hold struct {
 	from  uint64
 	until time.Duration
+	// announced is the last end that the subscribers were told of.
+	announced time.Duration
 }
 
 func (h *hold) add(now time.Duration, index uint64, wait time.Duration) {
@@ -31,7 +34,34 @@ func (r *Replica) holdCheckpoint() {
 
 func (r *Replica) noteHold(reply *wire.Reply) {
 	if r.applied >= r.hold.from && r.now < r.hold.until {
-		reply.HoldUs = Microseconds(r.hold.until - r.now)
+		r.describeHold(reply)
+	}
+}
+
+func (r *Replica) describeHold(reply *wire.Reply) {
+	reply.HoldUs = Microseconds(r.hold.until - r.now)
+	reply.HoldId = r.origin + uint64(r.hold.until)
+}
+
+// AnnounceHold tells the subscribers' nodes when the hold will end, while their connections are still empty. Pages of
+// values queue for tenths of a second, and a node that counted from each page's arrival would add that time to the hold.
+func (r *Replica) AnnounceHold() {
+	h := &r.hold
+	if r.now >= h.until || h.announced == h.until {
+		return
+	}
+	h.announced = h.until
+	var sites []string
+	for _, u := range r.pushes.byID {
+		if u.origin == "" && r.sameRegion(u.site, r.Site) {
+			sites = append(sites, u.site)
+		}
+	}
+	slices.Sort(sites)
+	for _, site := range slices.Compact(sites) {
+		notice := &wire.Reply{Group: uint64(r.Group)}
+		r.describeHold(notice)
+		r.Network.Reply(site, PathRequest, notice)
 	}
 }
 

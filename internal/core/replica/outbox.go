@@ -161,6 +161,9 @@ func (r *Replica) streamDue(p *peer) time.Duration {
 	switch {
 	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.heartbeat.Eager:
 		return r.now
+	case r.now < r.hold.until:
+		// A follower counts the hold from when it gets the entry.
+		return r.now
 	case p.streamBytes == 0:
 		return r.nextBeat(p.heldSince+commitDelay, r.beatPeriod())
 	case p.stream[0].GetIndex() >= r.applied:

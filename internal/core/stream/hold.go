@@ -20,12 +20,28 @@ func (c *Caller) receive(site, via string, reply *wire.Reply) {
 	g := c.byID[group.ID(reply.Group)]
 	switch {
 	case g == nil:
+	case reply.Id == 0 && reply.HoldId != 0:
+		c.holdEnd(g.voter(site), reply)
 	case reply.HoldUs == 0 && g.held.Len() == 0:
 		c.take(g, site, via, reply)
 	default:
-		g.held.PushBack(heldReply{site, via, reply, c.now.Add(time.Duration(reply.HoldUs) * time.Microsecond)})
+		g.held.PushBack(heldReply{site, via, reply, c.holdEnd(g.voter(site), reply)})
 		c.releaseHeld(g)
 	}
+}
+
+// holdEnd is when a reply may be acted on. Each reply's arrival bounds the end of its hold, and the earliest bound serves all
+// that name that hold. One that came at 1.50 s with 250 ms left frees another that comes at 1.70 s with 150 ms left at 1.75 s.
+func (c *Caller) holdEnd(v *voter, reply *wire.Reply) time.Time {
+	until := c.now.Add(time.Duration(reply.HoldUs) * time.Microsecond)
+	if reply.HoldId == 0 || v == nil {
+		return until
+	}
+	if reply.HoldId != v.holdID || until.Before(v.holdUntil) {
+		v.holdID = reply.HoldId
+		v.holdUntil = until
+	}
+	return v.holdUntil
 }
 
 func (c *Caller) releaseHeld(g *groupState) {

@@ -36,6 +36,9 @@ type voter struct {
 	heardAt, missedAt time.Time
 	// heardLeaderAt is when this replica, by its last status, had last heard the leader.
 	heardLeaderAt time.Time
+	// holdID names the replica's latest hold, which is over by holdUntil.
+	holdID    uint64
+	holdUntil time.Time
 	// unfit says that the replica has no leader, is catching up or does not exist.
 	unfit     bool
 	restUntil time.Time
