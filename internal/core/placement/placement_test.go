@@ -205,6 +205,22 @@ func TestCellsThatFailOverTogetherShareNoSite(t *testing.T) {
 	}
 }
 
+func TestACellsSuccessorLeadsNoOtherCell(t *testing.T) {
+	for _, sites := range []int{20, 80, 200} {
+		fleet := topologytest.Reference(3, sites)
+		fleet.Settings.SitesPerCell = 5
+		taken := map[string]bool{}
+		for _, g := range placement.Genesis(fleet) {
+			if g.ID.IsCell() {
+				for _, site := range []string{g.Voters[0], g.Voters[2]} {
+					require.False(t, taken[site], "%s of %d sites", site, sites)
+					taken[site] = true
+				}
+			}
+		}
+	}
+}
+
 func TestBackupsAreNearEachOther(t *testing.T) {
 	// r1 and r2 are the nearest to r0 but lie on opposite sides of it; r3 is next to r1.
 	trips := map[[2]int]int{{0, 1}: 60, {0, 2}: 70, {0, 3}: 80, {1, 2}: 130, {1, 3}: 20, {2, 3}: 150}
