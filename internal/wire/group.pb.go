@@ -881,12 +881,11 @@ type Reply struct {
 	Next []byte `protobuf:"bytes,17,opt,name=next,proto3" json:"next,omitempty"`
 	// Nobody may learn of this reply until so long after it was sent.
 	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
-	// The leader is short of processor time, so asking again or elsewhere would only add to that.
 	// From a leader: a voter near the receiver has fallen silent or started again, and so may have lost its subscriptions.
 	// Replies with the same hold_id may be learned of from the same moment. One without an id only tells of that moment.
 	HoldId      uint64 `protobuf:"fixed64,44,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	Resubscribe bool   `protobuf:"varint,43,opt,name=resubscribe,proto3" json:"resubscribe,omitempty"`
-	// The replica or its leader is short of processor time, so asking again or elsewhere would only add to that.
+	// The leader is short of processor time, so asking again or elsewhere would only add to that.
 	Starved bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	// In the answer to a frame: when the leader next wants routine writes to arrive, if they come on the widest
 	// beat; how crowded its machine is; and the most crowding that its quorum is far enough to heed.

@@ -160,7 +160,8 @@ func (c *Cell) heirsToCheck() (owners []uint64) {
 }
 
 // deal names live sessions with room, nearest to this leader first, so that their first writes
-// cross no other wide-area link than the quorum's.
+// cross no other wide-area link than the quorum's. Of those that are as near, the sites of voters that
+// the cell cannot do without come last: if new records were too much for such a machine, the cell would stop.
 func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
 	type candidate struct {
 		lease.Session
@@ -168,11 +169,14 @@ func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
 	}
 	var candidates []candidate
 	here := c.Geography.RegionOf(c.Site)
-	cutSites := c.sitesWithCutOwners()
+	cutSites, indispensable := c.sitesWithCutOwners(), c.Indispensable()
 	c.state.Sessions(func(session lease.Session) bool {
 		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.stands(session, fit) {
 			distance := c.Geography.RoundTrip(here, c.Geography.RegionOf(session.Site))
-			tier := uint32(distance / tierWidth)
+			tier := 2 * uint32(distance/tierWidth)
+			if slices.Contains(indispensable, session.Site) {
+				tier++
+			}
 			if c.comesLast(session.ID) || cutSites[session.Site] {
 				tier += slowTiers
 			}

@@ -107,12 +107,22 @@ func (r *Replica) planBench() swap {
 	next := swap{voters: slices.Clone(m.Voters)}
 	silent := slices.DeleteFunc(slices.Clone(m.voterSites), func(site string) bool {
 		p := r.peer(site)
-		return p == nil || r.ran-p.heardRan < benchAfter || r.beyondLink(p)
+		return p == nil || r.ran-p.heardRan < benchAfter || r.hears(p) || r.beyondLink(p)
 	})
 	if len(m.Voters) == 5 && len(silent) == 2 {
 		next.remove(m.seat(silent[1]))
 	}
 	return next
+}
+
+// Indispensable lists the sound voters if the group has lost so many that it needs them all, and otherwise none.
+func (r *Replica) Indispensable() []string {
+	voters := r.membership.voterSites
+	sound := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return !r.sound(r.membership.seat(site), site) })
+	if len(sound) == len(voters) || len(sound) > len(voters)/2+1 {
+		return nil
+	}
+	return sound
 }
 
 // prudent reports whether a swap leaves a sound majority, and one that outlives any region if both
