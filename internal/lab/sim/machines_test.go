@@ -250,3 +250,33 @@ func TestFormerVotersWithNewDisksReviveNothing(t *testing.T) {
 		s.staysLeaderless(slices.Concat(off, drained, []*site{restored}))
 	}, ignoresMaps, ignoresMappedTerm)
 }
+
+// A1's old disk ends in entries that were never committed. The next leader has replaced them, and remembers that A1 has its own.
+func TestAnOldDiskAppliesNoTailThatWasReplaced(t *testing.T) {
+	scriptIn(t, plainShape(), 1, func(s scene) {
+		owner, h := s.owner("A2", 0)
+		old, cutOff := s.byName["A1"], s.at("A1", "A2")
+		require.True(t, s.leads(cutOff)())
+		s.network.split(cutOff, s.except(cutOff...))
+		for range 20 {
+			owner.write(false, h)
+			s.runFor(25 * time.Millisecond)
+		}
+		s.await(10*time.Second, "another leader", s.leads(s.except(cutOff...)))
+		old.crash()
+		s.byName["A2"].crash()
+		old.left = &machine{old.copyDisk(), old.marks}
+		s.network.heal()
+		old.start()
+		s.runFor(3 * time.Second)
+		old.returnToMachine()
+		old.start()
+		s.runFor(3 * time.Second)
+
+		heir, h := s.owner("B2", 0)
+		for range 30 {
+			s.write(heir, h)
+		}
+		s.healAll()
+	})
+}
