@@ -11,7 +11,7 @@ import (
 // The caller of an unnumbered acquire cannot cancel it, and the node that could may die. So its grant
 // is unanswered until that node says that it has passed it on. If the session is opened again first,
 // nobody knows whether the caller has it. It is then withdrawn: the session is told that the lease has
-// ended, and keeps the record from others until its new node, a TTL later, cancels the acquire.
+// ended, and keeps the record from others until its new node, once every earlier permit has run out, cancels the acquire.
 
 // noteOpening withdraws the unanswered grants of a session's earlier openings.
 func (s *State) noteOpening(c *session, operation *wire.Operation) {
