@@ -4,7 +4,12 @@ package client
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
+	"time"
+
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // awaitPulse reports whether a renewal may be sent.
@@ -28,4 +33,27 @@ func (l *Lease) Linger() (done func()) {
 		l.lingering--
 		l.releaseRecalled()
 	})
+}
+
+// Deadline is the first [Lease.Deadline] of the session's leases, at a cost that does not grow with their number. It is
+// the zero time if there is none, or if Notify has yet to return from an event, which may tell of a lease that has ended.
+func (s *Session) Deadline() time.Time {
+	s.mu.Lock()
+	defer s.unlock()
+	lines := slices.Collect(maps.Values(s.moving))
+	for _, a := range s.attachments {
+		lines = append(lines, a.lifeline, a.arrivals)
+	}
+	var first clock.Instant
+	covered := 0
+	for _, line := range lines {
+		if len(line.leases) > 0 && (covered == 0 || line.deadline.Before(first)) {
+			first = line.deadline
+		}
+		covered += len(line.leases)
+	}
+	if s.notifying || first.IsZero() || covered != len(s.leases) {
+		return time.Time{}
+	}
+	return first.Time()
 }

@@ -28,6 +28,8 @@ type beliefs struct {
 	clock     reading
 	// deadline is the last one sent, and latest the highest under which any lease was believed.
 	deadline, latest time.Time
+	// doubting says that a lease has been found in doubt since the last full scan began.
+	doubting bool
 	// closing has every lease recalled.
 	closing bool
 }
@@ -139,6 +141,7 @@ func (t *beliefs) stateOf(lease *client.Lease) (client.EventKind, time.Time) {
 	case errors.Is(err, client.ErrRecalled), t.closing:
 		return client.Recalled, deadline
 	case err != nil, lags(deadline, t.deadline):
+		t.doubting = true
 		return client.Doubt, deadline
 	}
 	return client.Resumed, deadline
@@ -217,23 +220,32 @@ func (t *beliefs) sendDeadline() {
 func (t *beliefs) observe(clock reading) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.clock = clock
+	// One that waited in the socket while the sidecar was paused would shorten the deadline by that pause.
+	if clock.clockUs >= t.clock.at(clock.received) {
+		t.clock = clock
+	}
 	t.sendDeadline()
 }
 
-func (t *beliefs) keepDeadline(ctx context.Context) {
+func (t *beliefs) keepDeadline(ctx context.Context, session *client.Session) {
 	for pause := scanPeriod; sleep.For(ctx, pause); {
 		pause = scanPeriod
-		if first := t.scan(); !first.IsZero() && time.Until(first) < 2*scanPeriod {
+		if first := t.scan(session); !first.IsZero() && near(first) {
 			pause = hurriedPeriod
 		}
 	}
 }
 
+func near(deadline time.Time) bool { return time.Until(deadline) < 2*scanPeriod }
+
 // scan sets the deadline to the first of those of the leases that stay believed, and returns it.
-func (t *beliefs) scan() (first time.Time) {
+func (t *beliefs) scan(session *client.Session) (first time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if all := session.Deadline(); !t.doubting && !t.closing && !near(all) {
+		t.setDeadline(all)
+		return all
+	}
 	var last time.Time
 	for _, b := range t.leases {
 		if deadline := b.lease.Deadline(); b.told == client.Resumed && deadline.After(last) {
@@ -255,6 +267,7 @@ func (t *beliefs) scan() (first time.Time) {
 		case deadline.IsZero():
 			t.review(b)
 		case lags(deadline, last):
+			t.doubting = true
 			t.tell(b, client.Doubt)
 		case first.IsZero() || deadline.Before(first):
 			first = deadline

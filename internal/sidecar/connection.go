@@ -167,7 +167,7 @@ func (c *connection) open(r *request) error {
 	s.log.Info("session opened", "process_watched", s.program != nil)
 	c.session.Store(s)
 	c.out.send(answerOf(r.ID, object{"site": opened.Site()}, nil))
-	c.calls.Go(func() { s.beliefs.keepDeadline(c.life) })
+	c.calls.Go(func() { s.beliefs.keepDeadline(c.life, opened) })
 	return nil
 }
 

@@ -67,9 +67,10 @@ type request struct {
 	Values bool    `json:"values"`
 	After  *uint64 `json:"after"`
 
-	Query query        `json:"query"`
-	Hosts []hostReport `json:"hosts"`
-	AgeMs uint32       `json:"age_ms"`
+	Query   query            `json:"query"`
+	Amounts map[string]int64 `json:"amounts"`
+	Hosts   []hostReport     `json:"hosts"`
+	AgeMs   uint32           `json:"age_ms"`
 
 	received time.Time
 }
@@ -91,6 +92,9 @@ func parse(line []byte) (*request, error) {
 	return r, nil
 }
 
+// Two clocks of one machine may differ in rate by one part in driftShare, which is twice what NTP slews.
+const driftShare = 1000
+
 // reading ties the program's clock to the sidecar's.
 type reading struct {
 	clockUs  int64
@@ -102,7 +106,8 @@ func (r *request) reading() reading { return reading{r.ClockUs, r.received} }
 // at is a lower bound on the program's clock at a moment. Say the program reads 7.0 s, and is paused for 3 s before
 // it sends that. A deadline 1.5 s after the arrival becomes 8.5 s, where 11.5 s would be true: delay only shortens it.
 func (r reading) at(moment time.Time) (clockUs int64) {
-	return r.clockUs + moment.Sub(r.received).Microseconds()
+	since := moment.Sub(r.received)
+	return r.clockUs + (since - since.Abs()/driftShare).Microseconds()
 }
 
 type grant struct {

@@ -23,6 +23,10 @@ func newOutbox() *outbox {
 
 func (o *outbox) send(message any) {
 	line, err := json.Marshal(message)
+	// A sum may have overflowed, and JSON has no infinity.
+	if failed, isAnswer := message.(answer); isAnswer && err != nil {
+		line, err = json.Marshal(answerOf(failed.ID, nil, invalidf("%v", err)))
+	}
 	if err != nil {
 		panic(fmt.Sprintf("sidecar: cannot encode a %T: %v", message, err))
 	}

@@ -127,6 +127,12 @@ func aLateReadingShortensTheDeadline(s scene) {
 	p.take("acquire", object{"key": s.key})
 	require.NotZero(s, p.untilUs.Load())
 	require.False(s, p.believes())
+
+	// It does not undo a prompt one.
+	p.send("alive", object{"read": 3, "clock_us": p.clockUs()})
+	p.send("alive", object{"read": 4, "clock_us": p.clockUs() - 60e6})
+	p.must("get", object{"key": s.key})
+	require.True(s, p.believes())
 }
 
 func aRecalledLeaseWaitsForTheProgram(s scene) {

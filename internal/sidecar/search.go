@@ -6,23 +6,35 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/handover"
 )
 
-const (
-	// freshFor is the promised age of a report when the program's library hands it over.
-	freshFor = 5 * time.Second
-	// handOverTime is the longest that an answer may take to get there. An answer that is not flagged covers each place as
-	// of 3 s ago or less, and hosts report each second, so its flags hold for up to a second more.
-	handOverTime = 500 * time.Millisecond
-)
+// handOverTime is the longest that an answer may take to reach the program. It is what is left of the promised 5 s
+// beyond the oldest report of a live host that an answer without flags can rest on.
+const handOverTime = handover.Window - handover.Covered - handover.LiveLag
 
 type query struct {
-	Where      string   `json:"where"`
-	Limit      int      `json:"limit"`
-	OrderBy    string   `json:"order_by"`
-	Descending bool     `json:"descending"`
-	Sites      []string `json:"sites"`
-	Regions    []string `json:"regions"`
+	Where           string   `json:"where"`
+	Limit           int      `json:"limit"`
+	OrderBy         string   `json:"order_by"`
+	Descending      bool     `json:"descending"`
+	AmongBest       int      `json:"among_best"`
+	Per             string   `json:"per"`
+	MaxPer          int      `json:"max_per"`
+	Near            string   `json:"near"`
+	GroupBy         string   `json:"group_by"`
+	Sum             []string `json:"sum"`
+	Sites           []string `json:"sites"`
+	Regions         []string `json:"regions"`
+	TrustNearClocks bool     `json:"trust_near_clocks"`
+}
+
+func (q *query) forClient() client.Query {
+	return client.Query{
+		Where: q.Where, Limit: q.Limit, OrderBy: q.OrderBy, Descending: q.Descending, AmongBest: q.AmongBest,
+		Per: q.Per, MaxPer: q.MaxPer, Near: q.Near, GroupBy: q.GroupBy, Sum: q.Sum, Sites: q.Sites, Regions: q.Regions,
+		TrustNearClocks: q.TrustNearClocks, MaxAge: handover.Window - handOverTime,
+	}
 }
 
 type hostReport struct {
@@ -40,33 +52,45 @@ type host struct {
 	Labels map[string]string  `json:"labels"`
 }
 
+func hostOf(h client.Host) host {
+	age := h.Age + handOverTime + time.Millisecond - 1
+	return host{h.ID, h.Site, age.Milliseconds(), h.Attrs(), h.Labels()}
+}
+
 // search answers as of a moment by the program's clock, which its library must not let pass: the ages include the time until then.
 func (c *connection) search(ctx context.Context, r *request) (any, error) {
 	if r.ClockUs <= 0 {
 		return nil, errNoClock
 	}
-	q := r.Query
-	found, err := c.Client.Search(ctx, client.Query{
-		Where: q.Where, Limit: q.Limit, OrderBy: q.OrderBy, Descending: q.Descending, Sites: q.Sites, Regions: q.Regions,
-	})
+	found, err := c.Client.Search(ctx, r.Query.forClient())
 	if err != nil {
 		return nil, err
 	}
-	hosts := make([]host, 0, len(found.Hosts))
-	for _, h := range found.Hosts {
-		age := h.Age + handOverTime
-		if age < freshFor {
-			hosts = append(hosts, host{h.ID, h.Site, age.Milliseconds() + 1, h.Attrs(), h.Labels()})
-			continue
-		}
-		found.Incomplete = true
-		found.LimitReached = false
-		found.Missing = append(found.Missing, client.Gap{Site: h.Site})
+	hosts := make([]host, len(found.Hosts))
+	for i, h := range found.Hosts {
+		hosts[i] = hostOf(h)
 	}
+	totals := make([]object, len(found.Totals))
+	for i, total := range found.Totals {
+		totals[i] = object{"key": total.Key, "hosts": total.Hosts, "sums": total.Sums}
+	}
+	census := found.Census
 	return object{
-		"hosts": hosts, "incomplete": found.Incomplete, "missing": names(found.Missing), "absent": names(found.Absent),
-		"limit_reached": found.LimitReached, "until_us": r.reading().at(found.At.Add(handOverTime)),
+		"hosts": hosts, "totals": totals, "limit_reached": found.LimitReached,
+		"incomplete": found.Incomplete, "missing": names(found.Missing), "absent": names(found.Absent),
+		"census": object{
+			"expected": census.Expected, "silent": census.Silent, "unreachable": census.Unreachable, "unreachable_sites": census.UnreachableSites,
+		},
+		"until_us": r.reading().at(found.At.Add(handOverTime)),
 	}, nil
+}
+
+func (s *session) place(ctx context.Context, r *request) (any, error) {
+	chosen, lease, err := s.Place(ctx, r.Query.forClient(), r.Amounts, r.Value)
+	if err != nil {
+		return nil, err
+	}
+	return object{"host": hostOf(chosen), "leases": s.beliefs.acquired(lease)}, nil
 }
 
 func names(gaps []client.Gap) []string {

@@ -36,6 +36,7 @@ var sessionCalls = map[string]func(*session, context.Context, *request) (any, er
 	"acquire":         (*session).acquire,
 	"create":          (*session).create,
 	"request":         (*session).request,
+	"place":           (*session).place,
 	"write":           (*session).write,
 	"release":         (*session).release,
 	"handoff":         (*session).handoff,

@@ -191,3 +191,19 @@ class ControllerTest(unittest.TestCase):
             ]
 
         self.eventually(lambda: found() == ["python-busy", "python-idle"])
+        self.assertEqual(
+            self.client.search("snakes > 0", sums="snakes").totals, [kestrel.Total("", 3, {"snakes": 6})]
+        )
+        self.assertEqual(len(self.client.search("snakes > 0", max_per=("site", 2)).hosts), 2)
+
+    def test_place(self) -> None:
+        def offered() -> list[kestrel.Host]:
+            self.client.report(
+                "python-host", {"eggs_capacity": 2}, {"reserve_in": os.environ["KESTREL_HOME"]}
+            )
+            return [host for host in self.client.search("").hosts if "eggs_left" in host.attrs]
+
+        with sidecar.Session(self.client, "placer", ttl=10) as session:
+            self.eventually(offered)
+            host, lease = session.place("", {"eggs": 2}, b"job")
+            self.assertEqual((host.id, lease.held, lease.value), ("python-host", True, b"job"))

@@ -120,6 +120,7 @@ class ScriptedTest(unittest.TestCase):
             self.accept()
             host = {"id": name, "site": "here", "age_ms": 900, "attrs": {}, "labels": {}}
             flags = {"incomplete": False, "missing": [], "absent": [], "limit_reached": False}
+            flags |= {"totals": [], "census": vars(kestrel.Census())}
             self.send(
                 id=self.expect("search")["id"], result={"hosts": [host], "until_us": until * SECOND, **flags}
             )

@@ -1,5 +1,6 @@
 """The calls that need no session. Each has a connection of its own."""
 
+import dataclasses
 import math
 import os
 from base64 import b64decode
@@ -8,7 +9,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 
-from ..client import Answer, Change, Host, Record
+from ..client import Answer, Census, Change, Host, Record, Total
 from ..clock import now
 from ..errors import Invalid, Refused, Unknown
 from .wire import Connection, Message, checked, clock_us
@@ -27,6 +28,19 @@ class Location:
 def _record(fields: Message) -> Record:
     value = b64decode(fields["value"])
     return Record(fields["key"], value, fields["version"], fields["owner"], fields["fence"], fields["queue"])
+
+
+def host_of(fields: Message) -> Host:
+    return Host(fields["id"], fields["site"], fields["age_ms"], fields["attrs"], fields["labels"])
+
+
+def _answer(found: Message) -> Answer:
+    hosts = list(map(host_of, found["hosts"]))
+    totals = [Total(total["key"], total["hosts"], total["sums"]) for total in found["totals"]]
+    census = Census(*(found["census"][field.name] for field in dataclasses.fields(Census)))
+    return Answer(
+        hosts, found["incomplete"], found["missing"], found["limit_reached"], found["absent"], census, totals
+    )
 
 
 class Client:
@@ -91,25 +105,28 @@ class Client:
         *,
         order_by: str = "",
         descending: bool = False,
+        among_best: int = 0,
+        max_per: tuple[str, int] = ("", 0),
+        near: str = "",
+        group_by: str = "",
+        sums: Sequence[str] = (),
+        trust_near_clocks: bool = False,
         sites: Sequence[str] = (),
         regions: Sequence[str] = (),
     ) -> Answer:
-        """Find hosts whose reports match and are at most 5 s old when this returns."""
-        terms = {
-            "where": query,
-            "limit": limit,
-            "order_by": order_by,
-            "descending": descending,
-            "sites": sites,
-            "regions": regions,
-        }
+        """Find hosts whose reports match and are at most 5 s old when this returns.
+
+        The options are those of `kestrel search`, with max_per such as ("site", 1).
+        """
+        terms: Message = {"where": query, "limit": limit, "sites": sites, "regions": regions}
+        terms |= {"order_by": order_by, "descending": descending, "among_best": among_best, "near": near}
+        terms |= {"per": max_per[0], "max_per": max_per[1], "trust_near_clocks": trust_near_clocks}
+        terms |= {"group_by": group_by, "sum": [sums] if isinstance(sums, str) else list(sums)}
         for _ in range(_SEARCH_ATTEMPTS):
             found = self._call("search", query=terms)
-            hosts = [Host(h["id"], h["site"], h["age_ms"], h["attrs"], h["labels"]) for h in found["hosts"]]
+            answer = _answer(found)
             if clock_us() < found["until_us"]:
-                return Answer(
-                    hosts, found["incomplete"], found["missing"], found["limit_reached"], found["absent"]
-                )
+                return answer
         raise Refused("each answer was too old by the time that it had been read: ask for fewer hosts")
 
     def _call(self, call: str, **fields: object) -> Any:  # noqa: ANN401

@@ -8,9 +8,10 @@ from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any, get_args
 
+from ..client import Host
 from ..errors import Error, Invalid, Refused, Unknown
 from .beliefs import Beliefs
-from .client import Client
+from .client import Client, host_of
 from .lease import Event, EventKind, Lease, Mutation
 from .link import PULSE_SECONDS, Link
 from .wire import Connection, Message, checked, error_of
@@ -108,6 +109,29 @@ class Session:
         """Recall a record and its bundle from an owner in this session's pool. Any other gives Held."""
         return self._ask({"call": "request", "key": key}, key, timeout)
 
+    def place(
+        self,
+        query: str,
+        amounts: Mapping[str, int],
+        value: bytes = b"",
+        *,
+        order_by: str = "",
+        descending: bool = False,
+        near: str = "",
+        timeout: float | None = None,
+    ) -> tuple[Host, Lease]:
+        """Reserve amounts of a host that matches, for as long as the lease. The session must have no pool."""
+        chosen: list[Host] = []
+
+        def granted(result: Message) -> Lease:
+            chosen.append(host_of(result["host"]))
+            return self._known(result["leases"][0])
+
+        terms = {"where": query, "order_by": order_by, "descending": descending, "near": near}
+        request = {"call": "place", "query": terms, "amounts": dict(amounts), "value": checked(value)}
+        lease = self._await_grant(request, granted, timeout)
+        return chosen[0], lease
+
     def write(self, *batch: Mutation) -> list[int]:
         """Change records of one home, all or none, and return their new versions."""
         values = [None if each.value is None else checked(each.value) for each in batch]
@@ -199,14 +223,20 @@ class Session:
             future.set_exception(error)
         return future
 
+    def _known(self, grant: Message) -> Lease:
+        """Return the lease of a grant in an answer. If the session has none, it has ended already."""
+        if not (lease := self._beliefs.find(grant["key"], grant["fence"])):
+            lease = Lease(self, grant)
+            lease._ended = True
+        return lease
+
     def _ask(self, request: Message, key: str, timeout: float | None = None) -> Lease:
         def granted(grants: list[Message]) -> Lease:
-            grant = next(grant for grant in grants if grant["key"] == key)
-            if not (lease := self._beliefs.find(key, grant["fence"])):
-                lease = Lease(self, grant)
-                lease._ended = True
-            return lease
+            return self._known(next(grant for grant in grants if grant["key"] == key))
 
+        return self._await_grant(request, granted, timeout)
+
+    def _await_grant(self, request: Message, granted: Callable[[Any], Lease], timeout: float | None) -> Lease:
         def give_back(late: Future[Lease]) -> None:
             if not late.exception() and not (lease := late.result())._wanted:
                 self._start({"call": "release", **lease._name}, leaving=[lease])

@@ -11,7 +11,14 @@ import java.util.Map;
  * @param absent those whose lost hosts leave the answer complete, since its limit is met
  */
 public record Answer(
-        List<Host> hosts, boolean incomplete, List<String> missing, List<String> absent, boolean limitReached) {
+        List<Host> hosts, boolean incomplete, List<String> missing, List<String> absent, boolean limitReached,
+        Census census, List<Total> totals) {
+    /** The hosts of the places that were asked. Those expected include the silent and the unreachable. */
+    public record Census(int expected, int silent, int unreachable, int unreachableSites) {}
+
+    /** The matches that have one value of {@link Query#groupBy}. */
+    public record Total(String key, int hosts, Map<String, Double> sums) {}
+
     /** One report that satisfies the whole query. Its age is an upper bound. */
     public record Host(String id, String site, long ageMs, Map<String, Double> attrs, Map<String, String> labels) {}
 }

@@ -90,6 +90,14 @@ public final class Session implements AutoCloseable {
         return ask(new Request("request").with("key", key), options).get(0);
     }
 
+    /** Reserves amounts of a host that matches, and saves a value with them. The session must have no pool. */
+    public Reservation place(Query query, Map<String, Long> amounts, byte[] value) {
+        Request request = new Request("place").with("query", query.terms).with("amounts", amounts).with("value", value);
+        return callInterruptibly(request, result -> new Reservation(
+                Json.GSON.fromJson(result.getAsJsonObject().get("host"), Answer.Host.class),
+                known(leasesOf(result.getAsJsonObject().get("leases")).get(0))));
+    }
+
     /** Changes records of one home, all or none, and returns their new versions. */
     public long[] write(Mutation... batch) {
         List<Mutation> mutations = List.of(batch);

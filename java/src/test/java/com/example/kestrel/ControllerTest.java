@@ -221,5 +221,21 @@ final class ControllerTest {
             List<String> found = client.search(query).hosts().stream().map(Answer.Host::id).toList();
             return found.equals(List.of("java-busy", "java-idle"));
         });
+        assertEquals(List.of(new Answer.Total("", 3, Map.of("beans", 6.0))),
+                client.search(new Query("beans > 0").sum("beans")).totals());
+        assertEquals(2, client.search(new Query("beans > 0").maxPer("site", 2)).hosts().size());
+    }
+
+    @Test
+    void place() throws InterruptedException {
+        var labels = Map.of("reserve_in", System.getenv("KESTREL_HOME"));
+        Session session = open(controller("a").pool(""));
+        eventually(() -> {
+            client.report(new Report("java-host", Map.of("cups_capacity", 2.0), labels, false));
+            return client.search(new Query("")).hosts().stream().anyMatch(h -> h.attrs().containsKey("cups_left"));
+        });
+        Reservation reservation = session.place(new Query(""), Map.of("cups", 2L), VALUE);
+        assertEquals("java-host", reservation.host().id());
+        assertTrue(reservation.lease().held());
     }
 }
