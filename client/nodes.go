@@ -225,6 +225,9 @@ func connectionError(conn *grpc.ClientConn) string {
 
 // connected reports whether a connection is ready now, and otherwise has it made.
 func connected(conn *grpc.ClientConn) bool {
-	conn.Connect()
-	return conn.GetState() == connectivity.Ready
+	state := conn.GetState()
+	if state == connectivity.Idle {
+		conn.Connect()
+	}
+	return state == connectivity.Ready
 }

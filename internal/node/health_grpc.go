@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
@@ -20,6 +21,8 @@ const healthPeriod = time.Second
 type healthServer struct {
 	healthpb.UnimplementedHealthServer
 	readiness func() error
+	// evaluations joins the calls that overlap. Every session of a late node checks it, and each check pings a cell.
+	evaluations singleflight.Group
 
 	mu sync.Mutex
 	// watched is the answer that all watchers share, from watchedAt.
@@ -28,7 +31,7 @@ type healthServer struct {
 }
 
 func (s *healthServer) evaluate() *healthpb.HealthCheckResponse {
-	if s.readiness() != nil {
+	if _, err, _ := s.evaluations.Do("", func() (any, error) { return nil, s.readiness() }); err != nil {
 		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_NOT_SERVING}
 	}
 	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}

@@ -5358,12 +5358,13 @@ func (x *Stats_Lots) GetExpected() bool {
 	return false
 }
 
-// Holdings is the records of one pool that the controllers of one site hold, or with no site its orphans.
+// Holdings is the records of one pool that the controllers of one region hold, or with no site its orphans.
 type Stats_Holdings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Pool          string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
-	Lots          []*Stats_Lots          `protobuf:"bytes,3,rep,name=lots,proto3" json:"lots,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site of one of them.
+	Site          string        `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Pool          string        `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
+	Lots          []*Stats_Lots `protobuf:"bytes,3,rep,name=lots,proto3" json:"lots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

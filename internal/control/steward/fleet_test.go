@@ -18,7 +18,7 @@ const catchUpTime, droppedAfter = 6 * time.Second, 4 * time.Second
 // fleet is a model of a cluster on a fake clock: real maps and planning, and groups that follow
 // their desired voters while they have a majority.
 type fleet struct {
-	t         *testing.T
+	t         testing.TB
 	base      *topology.Topology
 	now       time.Time
 	atlas     directory.Atlas
@@ -44,7 +44,7 @@ type modelGroup struct {
 	failingOver     bool
 }
 
-func newFleet(t *testing.T, base *topology.Topology) *fleet {
+func newFleet(t testing.TB, base *topology.Topology) *fleet {
 	f := &fleet{
 		t: t, base: base, now: time.Unix(1e9, 0),
 		groups: map[group.ID]*modelGroup{}, repairers: map[group.ID]*repairer{}, downSince: map[string]time.Time{},

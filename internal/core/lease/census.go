@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/kestrel/internal/wire"
@@ -56,11 +57,18 @@ func (s *State) listHoldings(prefixes []string, stats *wire.Stats) {
 		}
 		tallies[name].add(lot, false)
 	}
+	// One site stands for its region, or a cell with scattered records would have a list for each owner.
+	firsts := map[string]string{}
+	named := func(site string) string {
+		region := s.regionOf(site)
+		firsts[region] = cmp.Or(firsts[region], site)
+		return firsts[region]
+	}
 	looked, single := 0, make([]*record, 1)
 	s.ordered.Ascend(func(r *record) bool {
 		site := ""
 		if r.held() {
-			site = r.owner.Controller.Site
+			site = named(r.owner.Controller.Site)
 		}
 		switch {
 		case r.parked != nil || !r.held() && !r.orphan:

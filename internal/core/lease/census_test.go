@@ -28,3 +28,19 @@ func TestHoldingsNameEveryKindOfLot(t *testing.T) {
 	require.Equal(t, []string{"pool@site 1x1 [h/a]", "pool@site 1x3 [h/m/1 h/n/3]", "pool@site 2x1 [h/n/4]", "pool@ 1x1 [h/orphan]"}, listed)
 	require.True(t, answer.Stats.HoldingsComplete)
 }
+
+func TestHoldingsAreSummedByRegion(t *testing.T) {
+	c := newCell(t)
+	c.RegionOf = func(site string) string { return site[:1] }
+	for i, site := range []string{"a1", "b1", "a2", "a3"} {
+		taking := acquire(uint64(i+1), fmt.Sprint("h/", i))
+		taking.GetAcquire().Controller.Site = site
+		c.ok(taking)
+	}
+	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Holdings: true}}})
+	held := map[string]uint32{}
+	for _, holdings := range answer.Stats.Holdings {
+		held[holdings.Site] = holdings.Lots[0].Count
+	}
+	require.Equal(t, map[string]uint32{"a1": 3, "b1": 1}, held)
+}

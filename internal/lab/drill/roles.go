@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/permit"
+	"example.com/kestrel/internal/core/placement"
 )
 
 // RoleUsage is what the nodes of one role used in the calm. Each figure is the largest of any.
@@ -41,6 +42,9 @@ func (l *layout) roles() map[string]string {
 	}
 	for _, parent := range l.parents {
 		give("parent", parent.Voters...)
+	}
+	for _, region := range l.topology.Regions {
+		give("search", placement.RolesOf(l.topology, region.Name).All()...)
 	}
 	for _, site := range l.fleet {
 		give("other", site.Name)
