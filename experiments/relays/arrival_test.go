@@ -16,7 +16,7 @@ func TestAnOwnerThatArrivesSilentGetsOnlyTheRestOfItsTTL(t *testing.T) {
 	const ttl = 10 * time.Second
 	for spent, left := range map[time.Duration]time.Duration{0: ttl, 4 * time.Second: 6 * time.Second, ttl: grace} {
 		v := NewVoter(0, time.Second, 0)
-		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5, Spent: spent}}}
+		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5, Permits: lease.Permits{Spent: spent}}}}
 		for range 2 {
 			v.Copy(func(visit func(Session) bool) { visit(session) })
 			require.Equal(t, left, v.timers[1].deadline)
@@ -45,7 +45,7 @@ func TestAKnownOwnerThatArrivesSilentKeepsOnlyWhatItWasOwed(t *testing.T) {
 		for now := time.Duration(0); now <= waited; now += 50 * time.Millisecond {
 			v.SetTime(now, true)
 		}
-		session.Round, session.AdoptedAt, session.Arrivals, session.ListedSince = 9, 9, []lease.Arrival{{Index: 9, Spent: test.spent}}, test.since
+		session.Round, session.AdoptedAt, session.Arrivals, session.ListedSince = 9, 9, []lease.Arrival{{Index: 9, Permits: lease.Permits{Spent: test.spent}}}, test.since
 		for range 2 {
 			v.Copy(func(visit func(Session) bool) { visit(session) })
 			require.Equal(t, waited+test.left, v.timers[1].deadline, name)
@@ -73,7 +73,7 @@ func TestSilenceThatIsReportedAfterAnArrivalCountsUnlessTheTimerHasStartedAgain(
 			v.SetTime(now, true)
 		}
 		test.meanwhile(v)
-		session.Arrivals = []lease.Arrival{{Index: 5, Spent: ttl}}
+		session.Arrivals = []lease.Arrival{{Index: 5, Permits: lease.Permits{Spent: ttl}}}
 		v.Copy(func(visit func(Session) bool) { visit(session) })
 		require.Equal(t, waited+test.left, v.timers[1].deadline, name)
 		require.Equal(t, waited+test.left, v.timers[1].believesUntil, name)
@@ -87,7 +87,7 @@ func TestASilentOwnerIsOwedNothingForThePauseOfItsNewCell(t *testing.T) {
 		session := Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5}
 		v.Copy(func(visit func(Session) bool) { visit(session) })
 		v.SetTime(paused, true)
-		session.AdoptedAt, session.ArrivedAt, session.Arrivals = 9, 9, []lease.Arrival{{Index: 9, Spent: spent}}
+		session.AdoptedAt, session.ArrivedAt, session.Arrivals = 9, 9, []lease.Arrival{{Index: 9, Permits: lease.Permits{Spent: spent}}}
 		v.Copy(func(visit func(Session) bool) { visit(session) })
 		require.Equal(t, left, v.timers[1].deadline-v.clock)
 		require.Equal(t, left, v.timers[1].believesUntil-v.now)
@@ -112,7 +112,7 @@ func TestATimerOutlastsEveryBeliefAndNoMoreWhateverArrives(t *testing.T) {
 			case 0, 1, 2:
 				frozen := time.Duration(random.IntN(10)) * time.Second
 				session.AdoptedAt = max(session.AdoptedAt, 6) + 1
-				session.Arrivals = append(session.Arrivals, lease.Arrival{Index: session.AdoptedAt, Spent: frozen / time.Duration(1+random.IntN(3))})
+				session.Arrivals = append(session.Arrivals, lease.Arrival{Index: session.AdoptedAt, Permits: lease.Permits{Spent: frozen / time.Duration(1+random.IntN(3))}})
 				frozenAt, believes = append(frozenAt, v.now-frozen), max(believes, v.now-frozen+ttl)
 			case 3, 4:
 				if n > 0 {
@@ -151,7 +151,7 @@ func TestARenewalThatHasWaitedOutAPauseStartsNoLongTTLAgain(t *testing.T) {
 	require.True(t, v.acknowledges(1))
 	v.SetTime(v.now+paused, false)
 	require.False(t, v.acknowledges(2))
-	v.session.AdoptedAt, v.session.Arrivals = 9, []lease.Arrival{{Index: 9, Spent: paused}}
+	v.session.AdoptedAt, v.session.Arrivals = 9, []lease.Arrival{{Index: 9, Permits: lease.Permits{Spent: paused}}}
 	v.sync()
 	require.Equal(t, ttl-paused, v.timers[1].deadline-v.clock)
 	t.Log("an owner that lives is soon taken again")
@@ -169,7 +169,7 @@ func TestAHomeThatArrivedJustBeforeAPauseKeepsNoSilentOwnerForLonger(t *testing.
 		if v.SetTime(paused, false); renewalWaited {
 			require.False(t, v.acknowledges(1))
 		}
-		v.session.AdoptedAt, v.session.Arrivals = 9, []lease.Arrival{first, {Home: "second", Index: 9, Spent: paused}}
+		v.session.AdoptedAt, v.session.Arrivals = 9, []lease.Arrival{first, {Home: "second", Index: 9, Permits: lease.Permits{Spent: paused}}}
 		v.sync()
 		require.Equal(t, ttl-paused, v.timers[1].deadline-v.clock)
 	}

@@ -12,7 +12,7 @@ import (
 
 func (c *crowd) arrive(spent time.Duration) {
 	s := &c.sessions[0]
-	s.Round, s.AdoptedAt, s.ArrivedAt, s.Arrivals = 9, 9, 9, []lease.Arrival{{Index: 9, Spent: spent}}
+	s.Round, s.AdoptedAt, s.ArrivedAt, s.Arrivals = 9, 9, 9, []lease.Arrival{{Index: 9, Permits: lease.Permits{Spent: spent}}}
 }
 
 func TestGraceAddsNothingToTheTimeForAProof(t *testing.T) {

@@ -16,7 +16,7 @@ const commitTime = 100 * time.Millisecond
 
 func (s *Site) startPermits() {
 	f := s.fleet
-	s.holder = permit.NewHolder(s, f.geography)
+	s.holder = permit.NewHolder(s, f.geography, f.random)
 	s.sponsor = permit.NewSponsor(s, f, f.random)
 	for _, c := range s.controllers {
 		s.holder.Open(f.Now, c.session, limits.DefaultTTL, s.Name)
@@ -33,7 +33,7 @@ func (s *Site) Touch(id group.ID, touch *wire.Touch, within time.Duration) {
 	finish := func(answer *wire.Touched) {
 		if !done {
 			done = true
-			s.holder.Touched(f.Now, id, answer)
+			s.holder.Touched(f.Now, id, touch.Number, answer)
 		}
 	}
 	f.after(within, func() { s.step(func() { finish(nil) }) })
@@ -42,7 +42,7 @@ func (s *Site) Touch(id group.ID, touch *wire.Touch, within time.Duration) {
 		cell.register.SetTime(f.Now, true, true)
 		for _, touched := range touch.Sessions {
 			session := cell.byID[lease.SessionID(touched.Session)]
-			cell.register.Touch(*session, touched)
+			cell.register.Touch(*session, touch, touched, f.Now)
 			answer.Attachments = append(answer.Attachments, session.Attachment)
 			answer.Newest = append(answer.Newest, session.Newest)
 			answer.Barriers = append(answer.Barriers, session.Barrier)
@@ -99,7 +99,7 @@ func (f *Fleet) hearWithdrawal(envelope *wire.Envelope) {
 func (f *Fleet) Ended() (count int) {
 	for _, cell := range f.order {
 		cell.register.SetTime(f.Now, true, true)
-		verdicts, _ := cell.register.Judge()
+		verdicts, _ := cell.register.Judge(0)
 		count += len(verdicts)
 	}
 	return count

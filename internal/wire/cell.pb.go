@@ -4083,6 +4083,9 @@ type SessionRound struct {
 	SilentVoters uint32 `protobuf:"varint,4,opt,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
 	// For an expiry: a later session of its name that the leader hears.
 	Namesake uint64 `protobuf:"fixed64,5,opt,name=namesake,proto3" json:"namesake,omitempty"`
+	// For a home that moves: the supports of the session's permits, and how long it may believe without them.
+	Supports []uint64 `protobuf:"fixed64,20,rep,packed,name=supports,proto3" json:"supports,omitempty"`
+	BareMs   uint32   `protobuf:"varint,21,opt,name=bare_ms,json=bareMs,proto3" json:"bare_ms,omitempty"`
 	// For an expiry: if set, it does nothing unless this is the log index of the session's last touch.
 	Touched       *uint64 `protobuf:"varint,60,opt,name=touched,proto3,oneof" json:"touched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4150,6 +4153,20 @@ func (x *SessionRound) GetSilentVoters() uint32 {
 func (x *SessionRound) GetNamesake() uint64 {
 	if x != nil {
 		return x.Namesake
+	}
+	return 0
+}
+
+func (x *SessionRound) GetSupports() []uint64 {
+	if x != nil {
+		return x.Supports
+	}
+	return nil
+}
+
+func (x *SessionRound) GetBareMs() uint32 {
+	if x != nil {
+		return x.BareMs
 	}
 	return 0
 }
@@ -6309,13 +6326,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bacquires\x18\x03 \x03(\x06R\bacquires\x12\x14\n" +
 	"\x05dates\x18\x04 \x03(\x04R\x05dates\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\xc7\x01\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\xfc\x01\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12#\n" +
 	"\rsilent_voters\x18\x04 \x01(\rR\fsilentVoters\x12\x1a\n" +
-	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\x12\x1d\n" +
+	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\x12\x1a\n" +
+	"\bsupports\x18\x14 \x03(\x06R\bsupports\x12\x17\n" +
+	"\abare_ms\x18\x15 \x01(\rR\x06bareMs\x12\x1d\n" +
 	"\atouched\x18< \x01(\x04H\x00R\atouched\x88\x01\x01B\n" +
 	"\n" +
 	"\b_touched\"\x87\x01\n" +

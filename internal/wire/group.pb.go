@@ -2473,7 +2473,9 @@ type Checkpoint struct {
 	// The replica.Format of the release that saved the state.
 	Format uint32 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"`
 	// The origin of the last proposal in the state, if that is known. See Pedigree.
-	Origin        uint64 `protobuf:"fixed64,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"fixed64,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// By how much the hold of some entry in the state outlasted the usual one.
+	HoldUs        uint64 `protobuf:"varint,6,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2539,6 +2541,13 @@ func (x *Checkpoint) GetFormat() uint32 {
 func (x *Checkpoint) GetOrigin() uint64 {
 	if x != nil {
 		return x.Origin
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetHoldUs() uint64 {
+	if x != nil {
+		return x.HoldUs
 	}
 	return 0
 }
@@ -3497,7 +3506,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
 	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12%\n" +
-	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xa0\x01\n" +
+	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xb9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3506,7 +3515,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
 	"membership\x12\x16\n" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\x06R\x06origin\"\xed\x02\n" +
+	"\x06origin\x18\x05 \x01(\x06R\x06origin\x12\x17\n" +
+	"\ahold_us\x18\x06 \x01(\x04R\x06holdUs\"\xed\x02\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

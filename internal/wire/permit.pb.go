@@ -25,8 +25,12 @@ const (
 
 // Touch is an empty write for the sessions of one node. Once it is saved, each has a permit.
 type Touch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []*Touch_Session       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*Touch_Session       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// A random number for this run of the node, and one that rises with each of its touches. A permit that names
+	// supports replaces those of the same run with lower numbers.
+	Holder        uint64 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,15 +72,31 @@ func (x *Touch) GetSessions() []*Touch_Session {
 	return nil
 }
 
+func (x *Touch) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Touch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Touched is a cell's answer to a touch. Its lists run in parallel with the touch's sessions.
 type Touched struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index of the touch.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Zero says that the session is not attached, and has no permit.
-	Attachments   []uint64 `protobuf:"varint,2,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
-	Newest        []uint64 `protobuf:"varint,3,rep,packed,name=newest,proto3" json:"newest,omitempty"`
-	Barriers      []uint64 `protobuf:"varint,4,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
+	Attachments []uint64 `protobuf:"varint,2,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
+	Newest      []uint64 `protobuf:"varint,3,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Barriers    []uint64 `protobuf:"varint,4,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
+	// The node adds for how long each session's operations have waited there with none done, since a touch can overtake them.
+	UnwrittenMs   []uint32 `protobuf:"varint,5,rep,packed,name=unwritten_ms,json=unwrittenMs,proto3" json:"unwritten_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +159,13 @@ func (x *Touched) GetBarriers() []uint64 {
 	return nil
 }
 
+func (x *Touched) GetUnwrittenMs() []uint32 {
+	if x != nil {
+		return x.UnwrittenMs
+	}
+	return nil
+}
+
 // SponsorMessage is a datagram from a node to a sponsor, or the answer. Its lists run in parallel.
 type SponsorMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -157,7 +184,8 @@ type SponsorMessage struct {
 	BlockCells []uint64 `protobuf:"varint,8,rep,packed,name=block_cells,json=blockCells,proto3" json:"block_cells,omitempty"`
 	// Sessions that the node has let go, of which no cell need be told.
 	Closed []uint64 `protobuf:"fixed64,9,rep,packed,name=closed,proto3" json:"closed,omitempty"`
-	// It rises with each sending, and the answer repeats it. A padded message gets a padded answer.
+	// The number rises with each sending on one of the node's lanes, and the answer repeats both. A padded message gets a padded answer.
+	Lane          uint64 `protobuf:"varint,13,opt,name=lane,proto3" json:"lane,omitempty"`
 	Number        uint64 `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
 	Padding       []byte `protobuf:"bytes,12,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -262,6 +290,13 @@ func (x *SponsorMessage) GetClosed() []uint64 {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *SponsorMessage) GetLane() uint64 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
 }
 
 func (x *SponsorMessage) GetNumber() uint64 {
@@ -592,21 +627,24 @@ var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\xe6\x01\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\x96\x02\n" +
 	"\x05Touch\x127\n" +
-	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x1a\xa3\x01\n" +
+	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x1a\xa3\x01\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +
 	"\bsupports\x18\x03 \x03(\x06R\bsupports\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x19\n" +
 	"\bafter_ms\x18\x05 \x01(\rR\aafterMs\x12\x16\n" +
-	"\x06narrow\x18\x06 \x01(\bR\x06narrow\"u\n" +
+	"\x06narrow\x18\x06 \x01(\bR\x06narrow\"\x98\x01\n" +
 	"\aTouched\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x03 \x03(\x04R\x06newest\x12\x1a\n" +
-	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\"\xd5\x02\n" +
+	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\x12!\n" +
+	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\xe9\x02\n" +
 	"\x0eSponsorMessage\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
@@ -620,7 +658,8 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\x06blocks\x18\a \x03(\x04R\x06blocks\x12\x1f\n" +
 	"\vblock_cells\x18\b \x03(\x04R\n" +
 	"blockCells\x12\x16\n" +
-	"\x06closed\x18\t \x03(\x06R\x06closed\x12\x16\n" +
+	"\x06closed\x18\t \x03(\x06R\x06closed\x12\x12\n" +
+	"\x04lane\x18\r \x01(\x04R\x04lane\x12\x16\n" +
 	"\x06number\x18\v \x01(\x04R\x06number\x12\x18\n" +
 	"\apadding\x18\f \x01(\fR\apadding\"\x91\x01\n" +
 	"\n" +

@@ -35,9 +35,9 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 	member.ExpiryNear = c.expiryNear
 	state.RegionOf = func(site string) string { return c.Geography.RegionOf(site) }
 	state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
-	state.Touched = c.register.Touch
+	state.Touched = c.onTouch
 	state.Unheard = c.register.Unheard
-	state.Spent = c.register.Spent
+	state.Pack = c.register.Pack
 	return c, nil
 }
 

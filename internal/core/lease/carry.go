@@ -68,15 +68,17 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 
 // silentClaimants says of each owner and waiter in a frozen home how much of the longest permit it has spent.
 func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
-	if s.Spent == nil {
+	if s.Pack == nil {
 		return nil
 	}
 	seen := map[uint64]bool{0: true}
 	note := func(parked *wire.Claim) {
 		if id := parked.GetSession(); !seen[id] {
 			seen[id] = true
-			spent := s.Spent(s.Session(SessionID(id)))
-			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(spent.Milliseconds())})
+			packed := s.Pack(s.Session(SessionID(id)))
+			silent = append(silent, &wire.SessionRound{
+				Session: id, SilentMs: uint32(packed.Spent.Milliseconds()), Supports: packed.Supports, BareMs: uint32(packed.Bare.Milliseconds() + 1),
+			})
 		}
 	}
 	s.ascend(h.Name+"/", "", func(r *record) bool {
@@ -96,8 +98,17 @@ const maxArrivals = 16
 type Arrival struct {
 	Home  string
 	Index uint64
-	// Spent is for how long the session has been silent, and nobody has extended its leases in the home. It may rise later.
+	// Permits is zero until the home's last page has come.
+	Permits
+}
+
+// Permits is what a home brings along of a session's permits in its old cell.
+type Permits struct {
+	// Spent is how much sooner than the longest permit they all end.
 	Spent time.Duration
+	// Supports, if any, are those that they name. Once two are withdrawn, they last for no more than Bare.
+	Supports []uint64
+	Bare     time.Duration
 }
 
 // adopt starts a session's timer again for a home that arrives, which may be what has attached it.
@@ -125,6 +136,8 @@ func (s *State) spend(h *home, silent []*wire.SessionRound) {
 			// Voters keep the list that they were given.
 			c.arrivals, s.unsaved.copiedIn = slices.Clone(c.arrivals), 0
 			c.arrivals[i].Spent = max(c.arrivals[i].Spent, time.Duration(owner.SilentMs)*time.Millisecond)
+			c.arrivals[i].Supports = slices.Clone(owner.Supports)
+			c.arrivals[i].Bare = time.Duration(owner.BareMs) * time.Millisecond
 		}
 	}
 }

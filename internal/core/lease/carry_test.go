@@ -142,7 +142,7 @@ func TestAMoveCarriesTheSilenceOfOwners(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/heard"), acquire(2, "h/silent"), acquire(3, "h/long silent"), acquire(4, "h/known"))
 	most := 5 * time.Second
-	old.Spent = func(s Session, _ bool) time.Duration { return min(time.Duration(s.ID-1)*3*time.Second, most) }
+	old.Pack = func(s Session, _ bool) Permits { return Permits{Spent: min(time.Duration(s.ID-1)*3*time.Second, most)} }
 	known := next.ok(standBy(4, 0))
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.firstPage("h")))
@@ -187,7 +187,7 @@ func TestEachHomeThatArrivesCarriesItsOwnSilence(t *testing.T) {
 		freeze := moveStep(wire.MoveStep_FREEZE, 1, nil)
 		freeze.GetMove().Home = home
 		old.ok(freeze)
-		old.Spent = func(Session, bool) time.Duration { return frozen }
+		old.Pack = func(Session, bool) Permits { return Permits{Spent: frozen} }
 		install := moveStep(wire.MoveStep_INSTALL, 1, old.firstPage(home))
 		install.GetMove().Home = home
 		next.ok(install)
@@ -199,8 +199,8 @@ func TestEachHomeThatArrivesCarriesItsOwnSilence(t *testing.T) {
 
 func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
 	c, thaw := chainCell(t), moveStep(wire.MoveStep_THAW, 1, nil)
-	c.Spent = func(_ Session, attached bool) time.Duration {
-		return map[bool]time.Duration{false: 8 * time.Second}[attached]
+	c.Pack = func(_ Session, attached bool) Permits {
+		return Permits{Spent: map[bool]time.Duration{false: 8 * time.Second}[attached]}
 	}
 	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	c.command(&wire.Command{Expire: c.expiry(1)})
@@ -212,7 +212,7 @@ func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
 func TestAMoveCarriesTheSilenceOfWaitersToo(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/1"), acquire(2, "h/1"))
-	old.Spent = func(s Session, _ bool) time.Duration { return time.Duration(s.ID-1) * 5 * time.Second }
+	old.Pack = func(s Session, _ bool) Permits { return Permits{Spent: time.Duration(s.ID-1) * 5 * time.Second} }
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.firstPage("h")))
 	require.Equal(t, []time.Duration{0, 5 * time.Second}, next.spent())

@@ -38,9 +38,9 @@ type State struct {
 	// RegionOf, if set, places a site. It is local, and bears only on surveys.
 	RegionOf func(site string) string
 	// Touched, if set, hears of each touch of an attached session as it is applied. It is local.
-	Touched func(Session, *wire.Touch_Session)
-	// Spent, if set, is how much of the longest permit a session has used up. It is local, and bears only on exports.
-	Spent func(session Session, attached bool) time.Duration
+	Touched func(Session, *wire.Touch, *wire.Touch_Session)
+	// Pack, if set, describes a session's permits. It is local, and bears only on exports.
+	Pack func(session Session, attached bool) Permits
 
 	table replica.Table
 	saved *wire.SavedCell

@@ -19,7 +19,7 @@ func (s *State) touch(touch *wire.Touch) *wire.Result {
 		answer.Newest[i] = c.Newest
 		answer.Barriers[i] = c.Barrier
 		if s.Touched != nil {
-			s.Touched(s.describeSession(c), touched)
+			s.Touched(s.describeSession(c), touch, touched)
 		}
 	}
 	return &wire.Result{Touched: answer}

@@ -9,6 +9,7 @@ import (
 
 // lane is a node's way to the sponsor at one post. A stand-in replaces a silent sponsor, and is never added to it.
 type lane struct {
+	id         uint64
 	post       Post
 	candidates []string
 	// at is the place of the one in use, which has left the node unanswered since askedAt, or Never.
@@ -17,7 +18,12 @@ type lane struct {
 	// cells are those whose permits may name its supports.
 	cells cellSet
 	width width
-	used  bool
+	// share is about how many of the last few renewals have been answered. Late answers make up for themselves.
+	share float64
+	// It has sent so many datagrams. The last answer was to the one with the number answered, and ends a run without a gap.
+	sent, answered, run uint64
+	lossy               bool
+	used                bool
 }
 
 func (l *lane) site() string { return l.candidates[l.at] }
@@ -30,8 +36,26 @@ func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.Spo
 	if from == l.site() {
 		l.askedAt = Never
 		l.heardAt = now
-		l.width.take(now, answer)
+		if answer.Lane == l.id && answer.Number <= l.sent {
+			l.count(answer.Number)
+			l.width.take(now, answer)
+		}
 	}
+}
+
+// count takes the number of an answer. An outage or a pause leaves one gap or none, and heavy loss one after another.
+func (l *lane) count(number uint64) {
+	l.share = min(l.share+shareStep, 1)
+	if number <= l.answered {
+		return
+	}
+	if lost := number - l.answered - 1; lost > 0 {
+		l.lossy = l.lossy || lost >= shortRun && l.run <= shortRun
+		l.run = 0
+	}
+	l.answered = number
+	l.run++
+	l.lossy = l.lossy && l.run < longRun
 }
 
 // replace changes a lane's sponsor. The old one must not tell of the silence that follows: if two did so before the
@@ -58,7 +82,7 @@ func (s *session) uses(l *lane) bool {
 // plan gives each link its panel, and drops whatever no permit needs any more.
 func (h *Holder) plan(now time.Duration) {
 	h.planAt = now + touchGap
-	h.cells = slices.DeleteFunc(h.cells, func(c *cell) bool { return len(c.links) == 0 && c.pending == nil })
+	h.cells = slices.DeleteFunc(h.cells, func(c *cell) bool { return len(c.links) == 0 && len(c.pending) == 0 })
 	for _, c := range h.cells {
 		c.posts, c.known = h.geography.Posts(c.id)
 	}
@@ -102,8 +126,22 @@ func (h *Holder) planSession(now time.Duration, s *session) {
 		if c != nil {
 			l.panel = panels[c.posts]
 		}
-		for _, p := range [...]*panel{l.panel, l.permit.panel, l.asked.panel} {
-			p.use(l)
+		l.panel.use(l)
+		for _, p := range l.permits {
+			p.panel.use(l)
+		}
+	}
+	// A new link may be for a home that has moved, and brought along permits with any of the session's supports.
+	for _, l := range s.links {
+		if !l.holds {
+			l.plannedAt = Never
+			continue
+		}
+		l.plannedAt = min(l.plannedAt, now)
+		if now-l.plannedAt < Longest {
+			for _, p := range s.panels {
+				p.use(l)
+			}
 		}
 	}
 	s.panels = slices.DeleteFunc(s.panels, func(p *panel) bool { return !p.used })
@@ -133,7 +171,8 @@ func (h *Holder) panelFor(now time.Duration, s *session, posts Posts) *panel {
 			return p
 		}
 	}
-	made := &panel{backings: backings, madeAt: now, askedAt: Never}
+	made := &panel{backings: backings, madeAt: now, echoedAt: now, askedAt: Never}
+	made.assess(now, s.ttl)
 	s.panels = append(s.panels, made)
 	return made
 }
@@ -145,7 +184,8 @@ func (h *Holder) laneFor(origin string, post Post) *lane {
 			return l
 		}
 	}
-	made := &lane{post: post, candidates: candidates, askedAt: Never, heardAt: longAgo}
+	h.lanesMade++
+	made := &lane{id: h.lanesMade, run: longRun, post: post, candidates: candidates, askedAt: Never, heardAt: longAgo, share: 1}
 	h.lanes = append(h.lanes, made)
 	return made
 }
@@ -163,6 +203,11 @@ func (s *session) backingFor(l *lane) *backing {
 
 // sendRenewals sends each sponsor the renewals that are due.
 func (h *Holder) sendRenewals(now time.Duration) {
+	for _, s := range h.sessions {
+		for _, p := range s.panels {
+			p.assess(now, s.ttl)
+		}
+	}
 	for _, l := range h.lanes {
 		h.steer(now, l)
 		var due []*session
@@ -174,8 +219,10 @@ func (h *Holder) sendRenewals(now time.Duration) {
 		for some := range slices.Chunk(due, sessionsPerDatagram) {
 			l.askedAt = min(l.askedAt, now)
 			message := encodeRenewals(now, some, l.cells)
-			h.sent++
-			message.Number = h.sent
+			l.share *= 1 - shareStep
+			l.sent++
+			message.Lane = l.id
+			message.Number = l.sent
 			l.width.pad(now, message)
 			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: message})
 		}
@@ -197,7 +244,8 @@ func (h *Holder) sendRenewals(now time.Duration) {
 func (h *Holder) steer(now time.Duration, l *lane) {
 	answering := 0
 	for _, other := range h.lanes {
-		if now-other.heardAt < 2*period {
+		// After an outage the nearest answer first.
+		if now-other.heardAt < 2*period && other.run > shortRun {
 			answering++
 		}
 	}

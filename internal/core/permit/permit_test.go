@@ -40,9 +40,11 @@ func TestTimings(t *testing.T) {
 	require.Greater(t, settleTime, touchEvery, "a node that has paused its touches is in time")
 	require.Less(t, 2*period+blip+roundTrip, ttl*31/32, "a blip causes no doubt")
 	require.Less(t, 2*period+blip, ttl-mostHold, "nor a withdrawal, even if a renewal is lost too")
-	require.Less(t, period+blip+roundTrip, unsupportedAfter, "nor a permit that names no supports")
+	require.Less(t, 2*period+unsupportedAfter(ttl)+roundTrip, ttl-mostHold, "a trial is ahead of the withdrawals")
+	require.Less(t, 2*period+unsupportedAfter(ttl)+4*roundTrip, ttl*31/32, "and is answered before any doubt")
+	require.Greater(t, unsupportedAfter(ttl), 3*period, "two lost renewals cause none")
 	require.Greater(t, trialTime-ttl, election, "a trial lasts until the next touch is answered")
-	require.Less(t, max(deafAfter+ttl, unsupportedAfter+period+withDrift(trialTime))+2*roundTrip, 7*time.Second, "a deaf region fails over in 7 s")
+	require.Less(t, max(deafAfter+ttl, unsupportedAfter(ttl)+period+withDrift(trialTime))+2*roundTrip, 7*time.Second, "a deaf region fails over in 7 s")
 	require.Less(t, mostPatience, permitTime)
 	require.Less(t, (repeats-1)*noticeGap, mostHold, "all repeats of a withdrawal are in time")
 	require.Greater(t, warnAhead, period+noticeGap, "a dark region's standbys are missed before its owners are ended")
@@ -86,16 +88,16 @@ func TestAHomeBringsWhatIsLeftOfItsPermits(t *testing.T) {
 	const second = time.Second
 	from, to := NewRegister(0), NewRegister(0)
 	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 5, ListedSince: 5}
-	from.Touch(session, &wire.Touch_Session{LastsMs: 10_000})
+	from.Touch(session, &wire.Touch{}, &wire.Touch_Session{LastsMs: 10_000}, 0)
 	from.SetTime(6*second, true, true)
 	arrived := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 9, AdoptedAt: 9, Arrivals: []lease.Arrival{{Home: "h", Index: 9}}}
 	endsAt := func(now time.Duration) time.Duration {
 		to.SetTime(now, true, true)
-		ends, _ := to.update(arrived).beliefEnds()
+		ends, _ := to.update(arrived).beliefEnds(nil)
 		return ends
 	}
 	require.Equal(t, 7*second+Longest, endsAt(7*second), "until it is told, the new cell assumes the most")
-	arrived.Arrivals[0].Spent = from.Spent(session, true)
+	arrived.Arrivals[0].Permits = from.Pack(session, true)
 	require.Equal(t, second+withDrift(permitTime), endsAt(7*second), "it took the home a second to come")
 	require.Equal(t, second+withDrift(permitTime), endsAt(8*second))
 	arrived.Arrivals = append(arrived.Arrivals, lease.Arrival{Home: "other", Index: 9})
@@ -152,7 +154,7 @@ func (*ruler) Confirm(uint64, []*wire.Confirmation)       {}
 
 func TestEveryMessageFitsADatagram(t *testing.T) {
 	var r ruler
-	holder := NewHolder(&r, &stage{})
+	holder := NewHolder(&r, &stage{}, rand.New(rand.NewPCG(1, 2)))
 	for id := range uint64(100) {
 		holder.Open(0, id, limits.MaximumTTL, "node")
 		holder.session(id).patience, holder.session(id).patientUntil = mostPatience, Never

@@ -22,11 +22,13 @@ type Register struct {
 	now   time.Duration
 	// outOfTouchAt is when the replica last heard no majority.
 	outOfTouchAt time.Duration
-	// saves has, oldest first, when the recent entries with touches were applied.
+	// saves has, oldest first, when the recent entries with touches were logged.
 	saves []save
-	// served adds up the time for which the cell has been serving.
-	served  time.Duration
-	serving bool
+	// served adds up the time for which the cell has been serving, which it has without a break since servingSince.
+	served, servingSince time.Duration
+	// servedAt is when it last did.
+	servedAt time.Duration
+	serving  bool
 }
 
 type save struct {
@@ -41,11 +43,16 @@ type entry struct {
 	// permits has the newest last.
 	permits []saved
 	notices []notice
-	// These name no supports, and stand for permits that this replica has not seen.
+	// These stand for permits that this replica has not seen.
 	brought      []brought
 	assumedUntil time.Duration
 	// The next touch is due at dueAt, when the cell had served for servedWhenDue. That is Never until then.
 	dueAt, servedWhenDue time.Duration
+	// The first touch after that which came too stale to be of use was logged at heardAt, or longAgo. The cell had served
+	// for servedWhenHeard when it answered that, or any good one.
+	heardAt, servedWhenHeard time.Duration
+	// touchedAt is when the last good touch was logged.
+	touchedAt time.Duration
 	// provenUntil is when the session's touches stop showing that it could act on a grant.
 	provenUntil     time.Duration
 	narrow, dropped bool
@@ -55,13 +62,17 @@ type entry struct {
 type saved struct {
 	names []uint64
 	ends  time.Duration
+	// holder and number are those of its touch, or zero.
+	holder, number uint64
 }
 
 // brought is the permits of another cell, for the leases of a home that came at a log index.
 type brought struct {
 	home  string
 	index uint64
-	ends  time.Duration
+	// All end by saved.ends, and by bareUntil once saved has lost its supports.
+	saved
+	bareUntil time.Duration
 }
 
 // notice is a sponsor's warning, which stands until a time, or its withdrawal, after which belief ends at that time.
@@ -69,6 +80,8 @@ type notice struct {
 	support            uint64
 	withdrawn, blocked bool
 	at, until          time.Duration
+	// served is how long the cell had served by then, and servedAt when it last had.
+	served, servedAt time.Duration
 }
 
 // Verdict says that a session may be ended.
@@ -96,7 +109,7 @@ const (
 
 // NewRegister returns an empty register.
 func NewRegister(now time.Duration) *Register {
-	return &Register{entries: map[lease.SessionID]*entry{}, now: now, outOfTouchAt: longAgo}
+	return &Register{entries: map[lease.SessionID]*entry{}, now: now, servedAt: now, outOfTouchAt: longAgo}
 }
 
 // SetTime comes before the calls of that time, which must have been read after their entries and messages came.
@@ -105,12 +118,18 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	assert(now >= r.now, "time does not go back")
 	// A longer step was a pause, in which touches may have come that are still unread.
 	step := min(now-r.now, period+gather)
+	if !serving || !r.serving || now-r.now > step {
+		r.servingSince = now
+	}
 	r.now = now
 	if !inTouch {
 		r.outOfTouchAt = now
 	}
 	if serving && r.serving {
 		r.served += step
+	}
+	if serving {
+		r.servedAt = now
 	}
 	r.serving = serving
 }
@@ -136,7 +155,7 @@ func (r *Register) update(session lease.Session) *entry {
 	e := r.entries[session.ID]
 	isNew := e == nil || e.attachment != session.Attachment
 	if isNew {
-		e = &entry{id: session.ID, attachment: session.Attachment, ttl: session.TTL, attachedAt: r.now, provenUntil: longAgo}
+		e = &entry{id: session.ID, attachment: session.Attachment, ttl: session.TTL, attachedAt: r.now, provenUntil: longAgo, heardAt: longAgo, servedWhenHeard: longAgo}
 		r.entries[session.ID] = e
 		// The answer to an attach is believed for a TTL. A home that attaches a session gives none.
 		first := saved{ends: r.now + session.TTL}
@@ -160,90 +179,159 @@ func (r *Register) update(session lease.Session) *entry {
 func (e *entry) welcome(now time.Duration, session lease.Session) {
 	e.brought = slices.DeleteFunc(e.brought, func(b brought) bool { return b.ends <= now && b.index < e.adoptedAt })
 	for _, arrival := range session.Arrivals {
-		ends := now + Longest - arrival.Spent
 		i := slices.IndexFunc(e.brought, func(b brought) bool { return b.index == arrival.Index && b.home == arrival.Home })
-		if i >= 0 {
-			e.brought[i].ends = min(e.brought[i].ends, ends)
-		} else if arrival.Index >= e.adoptedAt {
-			e.brought = append(e.brought, brought{arrival.Home, arrival.Index, ends})
+		if i < 0 && arrival.Index < e.adoptedAt {
+			continue
+		}
+		if i < 0 {
+			i = len(e.brought)
+			e.brought = append(e.brought, brought{arrival.Home, arrival.Index, saved{ends: Never}, Never})
+		}
+		b := &e.brought[i]
+		b.ends = min(b.ends, now+Longest-arrival.Spent)
+		if b.names == nil && len(arrival.Supports) == sponsorCount {
+			b.names = arrival.Supports
+			b.bareUntil = now + arrival.Bare
+		}
+	}
+	// A session that only homes have attached has had its chance in their old cells, and has what they allow it.
+	if session.ListedSince == 0 && session.Touched == 0 && len(e.brought) > 0 {
+		last := slices.MaxFunc(e.brought, func(a, b brought) int { return cmp.Compare(a.ends, b.ends) })
+		if dueAt := last.ends - limits.MostHold - settleTime; dueAt != e.dueAt {
+			e.expect(dueAt)
 		}
 	}
 	e.adoptedAt = session.AdoptedAt
 }
 
-// Spent is what a home that leaves says of a session: how much less than Longest it may still believe.
-func (r *Register) Spent(session lease.Session, attached bool) time.Duration {
+// Pack says what a home that leaves must take along of a session's permits.
+func (r *Register) Pack(session lease.Session, attached bool) (packed lease.Permits) {
 	if !attached {
-		return Longest - limits.MostHold
+		return lease.Permits{Spent: Longest - limits.MostHold}
 	}
-	ends, _ := r.update(session).beliefEnds()
-	return min(max(r.now+Longest-ends, 0), Longest)
+	e := r.update(session)
+	ends, withdrawn := e.beliefEnds(nil)
+	if !withdrawn {
+		ends = max(ends, r.now+settleTime-max(r.served-e.servedWhenDue, 0))
+	}
+	packed.Spent = min(max(r.now+Longest-ends, 0), Longest)
+	packed.Supports = e.newest().names
+	bareUntil, _ := e.beliefEnds(packed.Supports)
+	packed.Bare = max(bareUntil-r.now, 0)
+	return packed
 }
 
-// beliefEnds also reports whether the newest permit has lost its supports.
-func (e *entry) beliefEnds() (ends time.Duration, withdrawn bool) {
+// newest is the last permit that the session's node is known to have had.
+func (e *entry) newest() saved {
 	assert(len(e.permits) > 0, "a session has a permit, if only one that has run out")
+	newest := e.permits[len(e.permits)-1]
+	if newest.holder == 0 && len(e.brought) > 0 {
+		return e.brought[len(e.brought)-1].saved
+	}
+	return newest
+}
+
+// newestNamed is the newest permit that names supports, if there is one.
+func (e *entry) newestNamed() saved {
+	for _, permit := range slices.Backward(e.permits) {
+		if permit.names != nil {
+			return permit
+		}
+	}
+	return e.newest()
+}
+
+// beliefEnds leaves out the permits that end when some supports are lost, if any are given. It also reports whether
+// the newest permit of any use has lost its own.
+func (e *entry) beliefEnds(without []uint64) (ends time.Duration, withdrawn bool) {
+	endOf := func(permit saved) time.Duration {
+		if without != nil && (saved{names: without}).covers(permit) {
+			return longAgo
+		}
+		return min(permit.ends, e.lostAt(permit))
+	}
 	ends = e.assumedUntil
 	for _, b := range e.brought {
-		ends = max(ends, b.ends)
+		ends = max(ends, min(b.ends, b.bareUntil), endOf(b.saved))
 	}
 	for _, permit := range e.permits {
-		lostAt := e.lostAt(permit)
-		ends = max(ends, min(permit.ends, lostAt))
-		withdrawn = lostAt != Never
+		ends = max(ends, endOf(permit))
 	}
-	return ends, withdrawn
+	lostAt := e.lostAt(e.newestNamed())
+	return ends, lostAt != Never && (e.newest().names != nil || e.newest().ends <= lostAt)
 }
 
 func (e *entry) expect(dueAt time.Duration) {
 	e.dueAt = dueAt
 	e.servedWhenDue = Never
+	e.heardAt = longAgo
 }
 
-// Touch takes a touch as it is applied.
-func (r *Register) Touch(session lease.Session, touch *wire.Touch_Session) {
+// Touch takes one session's part of a touch as it is applied. The replica has had the entry since loggedAt.
+func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.Touch_Session, loggedAt time.Duration) {
+	assert(loggedAt <= r.now, "an entry is logged before it is applied")
 	e := r.update(session)
-	delay := r.now - r.sentBy(session.Touched, touch)
-	lasts := milliseconds(touch.LastsMs) - delay
-	permit := saved{ends: r.now - delay + withDrift(milliseconds(touch.LastsMs))}
-	if len(touch.Supports) == sponsorCount {
-		permit.names = slices.Clone(touch.Supports)
+	sentBy := r.sentBy(session.Touched, part, loggedAt)
+	permit := saved{ends: sentBy + withDrift(milliseconds(part.LastsMs)), holder: touch.Holder, number: touch.Number}
+	if len(part.Supports) == sponsorCount {
+		permit.names = slices.Clone(part.Supports)
+		e.replace(&permit, sentBy)
 	}
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
 	e.add(permit)
-	e.narrow = touch.Narrow
+	e.narrow = part.Narrow
+	if e.heardAt == longAgo && loggedAt > e.dueAt {
+		e.heardAt = loggedAt
+		e.servedWhenHeard = r.served
+	}
 	// One with little left is from a node that hears no answer, or for a controller whose writes fail. It buys no more waiting.
-	if lasts >= trialTime-period {
-		e.notices = slices.DeleteFunc(e.notices, func(n notice) bool { return !n.withdrawn && !n.blocked || r.now-n.until > 2*Longest })
-		e.expect(min(r.now+intervalFor(e.ttl), permit.ends-settleTime))
-		e.provenUntil = r.now + lasts - trialTime
+	if lasts := sentBy + milliseconds(part.LastsMs) - loggedAt; lasts >= trialTime-period {
+		e.notices = slices.DeleteFunc(e.notices, func(n notice) bool {
+			return !n.withdrawn && !n.blocked && n.at <= loggedAt || r.now-n.until > 2*Longest
+		})
+		e.expect(min(loggedAt+intervalFor(e.ttl), permit.ends-settleTime))
+		e.touchedAt = loggedAt
+		e.servedWhenHeard = r.served
+		e.provenUntil = r.now + max(lasts-trialTime, touchEvery+period)
 	}
 }
 
 // sentBy is a time by which the touch at a log index had left its node, so that a delay on the way buys it no time.
-// If the one before it was saved at 0 s and sent 3 s earlier, that is 3.1 s, even if this one comes at 8 s.
-func (r *Register) sentBy(index uint64, touch *wire.Touch_Session) time.Duration {
+// If the one before it was logged at 0 s and sent 3 s earlier, that is 3.1 s, even if this one comes at 8 s.
+func (r *Register) sentBy(index uint64, touch *wire.Touch_Session, loggedAt time.Duration) time.Duration {
 	for len(r.saves) > 0 && r.now-r.saves[0].at > 2*Longest {
 		r.saves = r.saves[1:]
 	}
-	if n := len(r.saves); n > 0 && r.saves[n-1].at == r.now {
+	if n := len(r.saves); n > 0 && r.saves[n-1].at >= loggedAt {
 		r.saves[n-1].index = index
 	} else {
-		r.saves = append(r.saves, save{index, r.now})
+		r.saves = append(r.saves, save{index, loggedAt})
 	}
 	i, _ := slices.BinarySearchFunc(r.saves, touch.After, func(s save, index uint64) int { return cmp.Compare(s.index, index) })
 	if touch.After == 0 || i == len(r.saves) {
-		return r.now
+		return loggedAt
 	}
-	return min(r.now, r.saves[i].at+withDrift(milliseconds(touch.AfterMs)))
+	return min(loggedAt, r.saves[i].at+withDrift(milliseconds(touch.AfterMs)))
 }
 
-// add keeps a permit, in place of any that ends whenever this one does.
+// replace lets a permit with supports stand for the earlier ones of its node, which has confirmed nothing without
+// those supports since it asked. So a permit without supports, given at 0 s and replaced at 1 s, delays no failover after 2.8 s.
+func (e *entry) replace(permit *saved, sentBy time.Duration) {
+	for i, old := range e.permits {
+		if old.holder == permit.holder && old.number < permit.number {
+			permit.ends = max(permit.ends, old.ends)
+			e.permits[i].ends = min(old.ends, sentBy+withDrift(e.ttl))
+		}
+	}
+}
+
+// add keeps a permit, in place of any of its node's that ends whenever this one does.
 func (e *entry) add(permit saved) {
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool {
-		merges := permit.covers(old)
+		merges := old.holder == permit.holder && permit.covers(old)
 		if merges {
 			permit.ends = max(permit.ends, old.ends)
+			permit.number = max(permit.number, old.number)
 		}
 		return merges
 	})
@@ -273,7 +361,7 @@ func (r *Register) Hear(withdrawal *wire.Withdrawal) {
 			continue
 		}
 		until := r.now + time.Duration(withdrawal.LeftUs[i])*time.Microsecond
-		e.note(notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until})
+		e.note(notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt})
 	}
 }
 
@@ -317,10 +405,10 @@ func (e *entry) lostAt(permit saved) time.Duration {
 	})
 }
 
-// missedSince is when two sponsors of the newest permit had said that the session is silent, or Never.
+// missedSince is when two sponsors had said that the session is silent, or Never.
 func (e *entry) missedSince(now time.Duration) time.Duration {
-	return e.second(e.permits[len(e.permits)-1], func(n notice) time.Duration {
-		if n.withdrawn || now < n.until {
+	return e.second(e.newestNamed(), func(n notice) time.Duration {
+		if n.withdrawn && (n.at > e.touchedAt || e.newest().names != nil) || !n.withdrawn && now < n.until {
 			return n.at
 		}
 		return Never
@@ -329,21 +417,42 @@ func (e *entry) missedSince(now time.Duration) time.Duration {
 
 // Judge returns the sessions that may be ended, and when there may next be more.
 // It must be called about once a period, and after each withdrawal.
-func (r *Register) Judge() (verdicts []Verdict, next time.Duration) {
+//
+// An expiry may take commitTime to be saved, and promise 3 has about 3 s for that. So where it takes 6 s, a permit is
+// judged 3 s before its end. A touch that has come by then is ahead of the expiry in the log, and voids it.
+func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next time.Duration) {
 	next = Never
+	early := min(max(commitTime-touchEvery, limits.MostHold), LongestHold)
 	for _, e := range r.order {
 		if r.now >= e.dueAt {
-			e.servedWhenDue = min(e.servedWhenDue, r.served)
+			e.servedWhenDue = min(e.servedWhenDue, r.served-(r.now-max(e.dueAt, r.servingSince)))
 		}
 		verdict := Verdict{Session: e.id}
-		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds()
-		if at := verdict.BeliefEnds - limits.MostHold; r.now < at {
+		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds(nil)
+		if at := verdict.BeliefEnds - early; r.now < at {
 			next = min(next, at)
-		} else if verdict.Withdrawn || r.served-e.servedWhenDue >= settleTime {
+		} else if r.hadItsChance(e, verdict.Withdrawn) {
 			verdicts = append(verdicts, verdict)
 		}
 	}
 	return verdicts, next
+}
+
+// hadItsChance reports whether the cell has served for long enough to blame the session for its silence. A node that
+// hears the cell may always act on the last answer: after an outage, its stale touch comes first and a good one next.
+func (r *Register) hadItsChance(e *entry, withdrawn bool) bool {
+	answered := r.served-e.servedWhenHeard >= touchGap
+	if !withdrawn {
+		served := r.served - e.servedWhenDue
+		return served >= settleTime && (answered || r.now-e.dueAt-served < touchEvery)
+	}
+	// An election takes less than touchEvery. A cell that has been down for 5 s around the withdrawal was likely
+	// cut off itself, and waits for 2 s.
+	lostAt := e.lostAt(e.newestNamed())
+	last := e.notices[slices.IndexFunc(e.notices, func(n notice) bool { return n.until == lostAt })]
+	served := r.served - last.served
+	down := r.now - last.servedAt - served
+	return (answered || max(e.heardAt, e.touchedAt) <= lostAt) && served >= min(down-touchEvery, settleTime)
 }
 
 // Standing is Missing for a session that is not attached.
@@ -369,7 +478,7 @@ func (r *Register) Narrow(session lease.SessionID) bool {
 // Blocked reports whether two sponsors hear the session say that its writes are blocked.
 func (r *Register) Blocked(session lease.SessionID) bool {
 	e := r.entries[session]
-	return e != nil && Never != e.second(e.permits[len(e.permits)-1], func(n notice) time.Duration {
+	return e != nil && Never != e.second(e.newestNamed(), func(n notice) time.Duration {
 		if n.blocked && (n.withdrawn || r.now < n.until) {
 			return n.at
 		}
@@ -384,7 +493,7 @@ func (r *Register) Unheard(session lease.SessionID) time.Duration {
 		return 0
 	}
 	unheard := max(r.now-e.dueAt, 0)
-	if lostAt := e.lostAt(e.permits[len(e.permits)-1]); lostAt != Never {
+	if lostAt := e.lostAt(e.newest()); lostAt != Never {
 		return max(unheard, r.now-lostAt+e.ttl)
 	}
 	if since := e.missedSince(r.now); since != Never {

@@ -174,7 +174,7 @@ func (s *stage) start(ttl time.Duration) {
 	s.session = lease.Session{ID: theSession, TTL: ttl, Attachment: 1, ListedSince: 1}
 	s.register = NewRegister(0)
 	s.register.Copy(slices.Values([]lease.Session{s.session}))
-	s.holder = NewHolder(s, s)
+	s.holder = NewHolder(s, s, s.random)
 	s.holder.Open(0, theSession, ttl, "node")
 	s.holder.Follow(theSession, theCell, true)
 }
@@ -226,7 +226,7 @@ func (s *stage) judge() {
 		s.standing = standing
 		s.tell("the session %s", map[bool]string{true: "may inherit again", false: "may not inherit"}[standing == Fit])
 	}
-	verdicts, _ := s.register.Judge()
+	verdicts, _ := s.register.Judge(0)
 	if len(verdicts) == 0 || s.cellState != "serves" {
 		return
 	}
@@ -290,7 +290,7 @@ func (s *stage) Touch(_ group.ID, touch *wire.Touch, within time.Duration) {
 	finish := func(answer *wire.Touched) {
 		if !done {
 			done = true
-			s.holder.Touched(s.now, theCell, answer)
+			s.holder.Touched(s.now, theCell, touch.Number, answer)
 		}
 	}
 	s.events.Add(s.now+within, func() { finish(nil) })
@@ -305,20 +305,21 @@ func (s *stage) Touch(_ group.ID, touch *wire.Touch, within time.Duration) {
 				return
 			}
 			saved = true
-			answer := s.save(touch.Sessions[0])
+			answer := s.save(touch)
 			s.send("cell", "node", func() { finish(answer) })
 		})
 	}
 	try()
 }
 
-func (s *stage) save(touch *wire.Touch_Session) *wire.Touched {
+func (s *stage) save(whole *wire.Touch) *wire.Touched {
+	touch := whole.Sessions[0]
 	s.index++
 	answer := &wire.Touched{Index: s.index, Attachments: []uint64{0}, Newest: []uint64{0}, Barriers: []uint64{0}}
 	if s.ended {
 		return answer
 	}
-	if none := len(touch.Supports) == 0; none != s.namesNoSupport {
+	if none := len(touch.Supports) == 0; none != s.namesNoSupport && s.now > time.Second {
 		s.namesNoSupport = none
 		s.tell("the cell saves a permit for %.1f s that names %d supports", milliseconds(touch.LastsMs).Seconds(), len(touch.Supports))
 	}
@@ -327,7 +328,7 @@ func (s *stage) save(touch *wire.Touch_Session) *wire.Touched {
 		s.tell("the cell hears that the link is %s", map[bool]string{true: "narrow", false: "wide"}[touch.Narrow])
 	}
 	s.session.Touched = s.index
-	s.register.Touch(s.session, touch)
+	s.register.Touch(s.session, whole, touch, s.now)
 	answer.Attachments[0] = s.session.Attachment
 	return answer
 }

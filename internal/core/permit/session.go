@@ -20,9 +20,13 @@ type session struct {
 	// renewals has the recent ones, oldest first. due says that the newest has yet to be sent.
 	renewals []renewal
 	due      bool
+	// guest says that the controller writes through another node.
+	guest bool
 	// blocked is what the newest says of its writes to all cells, and provenAt the time of the last that did not.
 	blocked  bool
 	provenAt time.Duration
+	// stuck says that it is blocked by this node's narrow links.
+	stuck bool
 	// patience is the silence that its sponsors are asked to allow, until patientUntil.
 	patience, patientUntil time.Duration
 	// links is in the order of the cells' IDs.
@@ -51,7 +55,9 @@ type panel struct {
 	// Two of them had echoed a sequence at echoedAt, and have left a later one unanswered since askedAt, or Never.
 	echoed                    uint64
 	madeAt, echoedAt, askedAt time.Duration
-	used                      bool
+	// A failing panel is named in no permit. A lossy one fails for lost packets, and not for lateness or an outage.
+	failing, lossy bool
+	used           bool
 }
 
 func (s *session) find(id group.ID) (int, bool) {
@@ -63,6 +69,24 @@ func (s *session) newest() renewal {
 		return renewal{at: longAgo}
 	}
 	return s.renewals[len(s.renewals)-1]
+}
+
+// arrive puts a session on probation if it comes from another node, so that no move starts its time anew.
+func (s *session) arrive(now time.Duration, sequence uint64, guest bool) {
+	if len(s.renewals) == 0 && sequence > 1 || s.guest && !guest {
+		for _, l := range s.links {
+			l.probation = true
+			l.probationAt = now
+			l.answeredAt = Never
+		}
+	}
+	s.guest = guest
+}
+
+// holdsOnlyIn reports whether some cells have all the session's leases.
+func (s *session) holdsOnlyIn(cells []group.ID) bool {
+	elsewhere := func(l *link) bool { return l.holds && !slices.Contains(cells, l.cell.id) }
+	return len(cells) > 0 && !slices.ContainsFunc(s.links, elsewhere)
 }
 
 func (s *session) remember(next renewal) {
@@ -88,10 +112,27 @@ func (b *backing) take(sequence, number uint64) bool {
 }
 
 // middle is the highest number that two of three have reached.
-func middle(a, b, c uint64) uint64 { return max(min(a, b), min(max(a, b), c)) }
+func middle[T cmp.Ordered](a, b, c T) T { return max(min(a, b), min(max(a, b), c)) }
 
 // waited is the age of the oldest renewal that two of the panel have not answered.
 func (p *panel) waited(now time.Duration) time.Duration { return now - min(p.askedAt, now) }
+
+// assess says whether the panel can be relied on. With the default TTL it cannot after 0.7 s without an answer: a touch
+// then has 0.45 s to come before the withdrawals, and 0.65 s to be answered before the controller is in doubt.
+func (p *panel) assess(now, ttl time.Duration) {
+	share := middle(p.backings[0].lane.share, p.backings[1].lane.share, p.backings[2].lane.share)
+	waited := p.waited(now)
+	silence := min(waited, now-p.echoedAt)
+	lossyLanes := 0
+	for _, b := range p.backings {
+		if b.lane.lossy {
+			lossyLanes++
+		}
+	}
+	fails := silence >= unsupportedAfter(ttl) || waited >= unsupportedAfter(ttl)*15/8 || share < halfShare
+	p.failing = fails || p.failing && (share < soundShare || lossyLanes >= 2)
+	p.lossy = silence >= deafAfter || p.failing && lossyLanes > 0
+}
 
 // noteAnswers follows the panels' answers. A gap of 1.2 s between two asks for 3.2 s of patience.
 func (s *session) noteAnswers(now time.Duration) {
@@ -113,6 +154,9 @@ func (s *session) noteAnswers(now time.Duration) {
 				break
 			}
 			p.askedAt = r.at
+		}
+		if p.lossy {
+			p.assess(now, s.ttl)
 		}
 	}
 }

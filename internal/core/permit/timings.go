@@ -29,10 +29,8 @@ const (
 	// A permit runs out only after its cell has served for settleTime while the next touch was due.
 	settleTime = 4 * time.Second
 
-	// A node whose renewal two sponsors have not answered for unsupportedAfter asks for a permit that names none.
-	// From deafAfter on it lets its supports lapse.
-	unsupportedAfter = 1500 * time.Millisecond
-	deafAfter        = 4 * time.Second
+	// A node whose renewal two sponsors have not answered for deafAfter lets its supports lapse.
+	deafAfter = 4 * time.Second
 	// A sponsor that is silent for replaceAfter, while two others answer, is replaced. It is then probed as often.
 	replaceAfter = 2 * time.Second
 	// A session which says that its writes are blocked keeps its supports for blockedFor, or for its TTL. That is enough
@@ -56,7 +54,19 @@ const (
 	repeats = 3
 	// A replica adds one part in driftShare to a permit, for clocks whose rates differ.
 	driftShare = 32
+	// Each renewal counts for shareStep in a lane's share of answers. A panel fails below halfShare, until it is back at
+	// soundShare.
+	shareStep             = 1.0 / 8
+	halfShare, soundShare = 0.5, 0.7
+	// A lane is lossy once it loses shortRun datagrams in a row after passing no more than that, and until it passes longRun.
+	shortRun, longRun = 2, 8
 )
+
+// LongestHold is how much sooner than the end of a belief a cell with slow disks may propose an expiry.
+const LongestHold = settleTime
+
+// Cycle is the time in which every cell has had its turn to be touched.
+const Cycle = touchEvery
 
 // Longest is how long any permit may be believed, by any clock.
 const Longest = (limits.MaximumTTL + touchGap) * (driftShare + 1) / driftShare
@@ -66,6 +76,9 @@ func lengthFor(ttl time.Duration) time.Duration { return max(permitTime, ttl+tou
 
 // intervalFor is how often a permit is renewed, so that it always has a whole TTL left.
 func intervalFor(ttl time.Duration) time.Duration { return min(touchEvery, lengthFor(ttl)-ttl) }
+
+// unsupportedAfter is how long two sponsors may be silent before their node asks for a permit that names none.
+func unsupportedAfter(ttl time.Duration) time.Duration { return min(ttl, blockedFor) * 2 / 5 }
 
 func holdFor(ttl time.Duration) time.Duration { return min(mostHold, ttl/holdShare) }
 

@@ -13,11 +13,12 @@ const OverdueAfter = touchEvery
 
 func (c *cell) overdue(now time.Duration) bool { return now-OverdueAfter >= c.askedAt }
 
-// Overdue lists the session's cells that leave the node's touches unanswered.
+// Overdue lists the session's cells that leave the node's touches unanswered, or whose way is narrow and blocked.
 func (h *Holder) Overdue(now time.Duration, id uint64) (cells []group.ID) {
 	if s := h.session(id); s != nil {
 		for _, l := range s.links {
-			if l.cell.overdue(now) {
+			// A long TTL leaves less time, and its next touch is due sooner.
+			if s.stuck || now-min(OverdueAfter, 2*intervalFor(s.ttl)) >= l.cell.askedAt {
 				cells = append(cells, l.cell.id)
 			}
 		}
@@ -36,7 +37,7 @@ type Trouble struct {
 // Trouble changes nothing.
 func (h *Holder) Trouble(now time.Duration) (trouble Trouble) {
 	for _, c := range h.cells {
-		if len(c.links) > 0 && c.overdue(now-unsupportedAfter) {
+		if len(c.links) > 0 && c.overdue(now-touchEvery/2) {
 			trouble.Cut = append(trouble.Cut, c.id)
 		}
 	}

@@ -57,15 +57,16 @@ func (w *width) take(now time.Duration, answer *wire.SponsorMessage) {
 func (h *Holder) narrow() bool {
 	count := 0
 	for _, l := range h.lanes {
-		if l.width.lost >= narrowAfter {
+		// A lane that loses small packets too is only lossy.
+		if l.width.lost >= narrowAfter && !l.lossy {
 			count++
 		}
 	}
 	return count >= 2
 }
 
-// stuck reports whether something waits on the session's way to a cell: a touch, or grants. On a narrow way that
+// waits reports whether something waits on the session's way to a cell: a touch, or grants. On a narrow way that
 // is no lateness, and the session's writes count as blocked.
-func (s *session) stuck(now time.Duration, blocked Blockage) bool {
-	return len(blocked.Cells) > 0 || slices.ContainsFunc(s.links, func(l *link) bool { return l.asked.exists() && now-l.sentAt > touchGap })
+func (s *session) waits(now time.Duration, blocked Blockage) bool {
+	return len(blocked.Cells) > 0 || slices.ContainsFunc(s.links, func(l *link) bool { return now-touchGap > l.cell.askedAt })
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -100,6 +101,7 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	r.table.takenAt = r.now
 	checkpoint := &wire.Checkpoint{
 		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat), Origin: r.appliedOrigin,
+		HoldUs: Microseconds(r.hold.until - r.now - limits.MostHold),
 	}
 	keptAfter := min(r.logToKeep(), r.applied)
 	r.log.spill.keptAfter, r.table.freesLog = keptAfter, false

@@ -60,6 +60,11 @@ func (r *Replica) diskDelay() time.Duration {
 	return 0
 }
 
+// SlowCommitTime is how long slow disks may take over a new entry: the write that is under way, and then its own.
+func (r *Replica) SlowCommitTime() time.Duration {
+	return 2 * r.majorityTime(append(r.othersDiskTimes(), r.diskTime()))
+}
+
 func (r *Replica) slowestDiskTime() time.Duration {
 	return slices.Max(append(r.othersDiskTimes(), r.diskTime()))
 }

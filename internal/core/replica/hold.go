@@ -28,7 +28,7 @@ func (h *hold) add(now time.Duration, index uint64, wait time.Duration) {
 // holdCheckpoint covers the entries that a checkpoint stands for, and that the replica may never have seen.
 func (r *Replica) holdCheckpoint() {
 	if _, leased := r.machine.(Leased); leased && r.applied > 1 {
-		r.hold.add(r.now, 0, limits.MostHold)
+		r.hold.add(r.now, 0, limits.MostHold+time.Duration(r.table.saved.GetHoldUs())*time.Microsecond)
 	}
 }
 

@@ -252,6 +252,7 @@ func (c *Caller) conclude(op *Operation, result *wire.Result) bool {
 		if lead := op.search.lead; lead != nil && lead.Target == uint64(op.cell) {
 			op.search.Found(c.Map)
 		}
+		c.noteDone(op, result)
 		c.complete(op, result, nil)
 		return true
 	}

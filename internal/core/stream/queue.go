@@ -55,6 +55,8 @@ type flow struct {
 	// asked counts its acquires, up to askedAt, that no first write has followed.
 	asked   int
 	askedAt time.Time
+	// waitingSince is when one was last done, or else when it last had none in progress.
+	waitingSince time.Time
 }
 
 // party is the flows of one identity.
@@ -135,6 +137,9 @@ func (q *queue) push(op *Operation) {
 	f := q.flowOf(op.Body)
 	if op.flow == nil {
 		f.meet(op)
+	}
+	if f.weight == 0 && op.flow != f {
+		f.waitingSince = op.submittedAt
 	}
 	op.flow, op.class = f, f.classOf(op)
 	f.queued[op.class]++

@@ -69,21 +69,27 @@ func TestACrowdedEndGathersWritesForOneBeatAtMost(t *testing.T) {
 }
 
 func TestALoneWriterWaitsForNoBeat(t *testing.T) {
-	slowest := func(crowding int) time.Duration {
-		var w writing
+	play := func(crowding int) (w writing, writes int) {
 		script(t, func(s scene) {
 			for _, at := range s.sites {
 				at.crowding = crowding
 			}
 			c, _ := s.owner("A2", 0)
 			var next func()
-			next = func() { c.after(0, func() { w.put(s, c, next) }) }
+			next = func() {
+				writes++
+				c.after(0, func() { w.put(s, c, next) })
+			}
 			next()
 			s.runFor(20 * time.Second)
 		})
-		return w.slowest
+		return w, writes
 	}
-	require.Less(t, slowest(strain.MostCrowding), slowest(0)+3*time.Millisecond)
+	roomy, roomyWrites := play(0)
+	crowded, crowdedWrites := play(strain.MostCrowding)
+	require.GreaterOrEqual(t, crowdedWrites, roomyWrites*99/100)
+	// In either run a write may happen to come just after a touch, and wait for the leader's next round.
+	require.Less(t, crowded.slowest, roomy.slowest+20*time.Millisecond)
 }
 
 func TestPromisesHoldAsMachinesFillAndEmpty(t *testing.T) {

@@ -88,8 +88,6 @@ func TestAbandonedMoveDoesNotPutOffAnExpiry(t *testing.T) {
 
 // The waiter inherits the record when the owner expires, and must not have been given grace by then.
 func TestArrivingHomeGivesAWaiterNoGrace(t *testing.T) {
-	// A home brings a permit that names no supports.
-	await := knownLate(t, 5500*time.Millisecond)
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 3*time.Second)
 		waiter := s.addController(s.byName["C2"], &wire.Controller{Name: "waiter", TtlMs: 3000}, 0)
@@ -101,7 +99,7 @@ func TestArrivingHomeGivesAWaiterNoGrace(t *testing.T) {
 		owner.die()
 		waiter.die()
 		s.await(2500*time.Millisecond, "the move", func() bool { return s.counts.Moves > 0 })
-		await(s, 4500*time.Millisecond, "the next waiter's turn", func() bool { return next.holds(key) })
+		s.await(4500*time.Millisecond, "the next waiter's turn", func() bool { return next.holds(key) })
 	})
 }
 

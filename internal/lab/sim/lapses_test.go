@@ -128,15 +128,24 @@ func TestAPowerCutStillTakesALongTTLPastTheBound(t *testing.T) {
 
 // Each outage is shorter than the TTL.
 func TestTwoOutagesInARowEvictNoLongTTL(t *testing.T) {
-	script(t, func(s scene) {
-		far := s.byName["D2"]
-		s.owner(far.name, limits.MaximumTTL)
-		for range 2 {
-			s.network.split([]*site{far}, s.except(far))
-			s.runFor(7 * time.Second)
-			s.network.heal()
-			s.runFor(500 * time.Millisecond)
+	evictions := func(between time.Duration) (count int) {
+		for phase := time.Duration(0); phase < time.Second; phase += 20 * time.Millisecond {
+			script(t, func(s scene) {
+				far := s.byName["D2"]
+				s.owner(far.name, limits.MaximumTTL)
+				s.runFor(phase)
+				for range 2 {
+					s.network.split([]*site{far}, s.except(far))
+					s.runFor(7 * time.Second)
+					s.network.heal()
+					s.runFor(between)
+				}
+				count += s.counts.Expiries
+			})
 		}
-		require.Zero(t, s.counts.Expiries)
-	})
+		return count
+	}
+	require.Zero(t, evictions(600*time.Millisecond))
+	// A ping, a stale touch and a fresh one take up to 0.52 s from there.
+	require.LessOrEqual(t, evictions(500*time.Millisecond), 3)
 }

@@ -33,10 +33,11 @@ func (s *site) newPermits() *permits {
 	}
 	fleet := topology.New(regions)
 	p := &permits{site: s, holderArmed: permit.Never, sponsorArmed: permit.Never}
-	p.holder = permit.NewHolder(p, &permit.Layout{Roster: &s.roster, Topology: func() *topology.Topology { return fleet }})
+	random := rand.New(rand.NewPCG(s.w.random.Uint64(), 0))
+	p.holder = permit.NewHolder(p, &permit.Layout{Roster: &s.roster, Topology: func() *topology.Topology { return fleet }}, random)
 	// The beat is by the wall clock, which is taken to be right when the node starts.
 	p.holder.SetBeat(-s.w.now)
-	p.sponsor = permit.NewSponsor(s, &s.roster, rand.New(rand.NewPCG(s.w.random.Uint64(), 0)))
+	p.sponsor = permit.NewSponsor(s, &s.roster, random)
 	return p
 }
 
@@ -63,7 +64,7 @@ func (p *permits) with(change func(now time.Duration)) {
 func (p *permits) Touch(cell group.ID, touch *wire.Touch, within time.Duration) {
 	op := &stream.Operation{Body: &wire.Operation{Kind: &wire.Operation_Touch{Touch: touch}}, Cell: cell, Deadline: instant(p.clock() + within)}
 	op.Done = func(_ group.ID, result *wire.Result, _ error) {
-		p.with(func(now time.Duration) { p.holder.Touched(now, cell, result.GetTouched()) })
+		p.with(func(now time.Duration) { p.holder.Touched(now, cell, touch.Number, result.GetTouched()) })
 	}
 	p.later = append(p.later, func() { p.router.with(func() { p.router.core.Submit(op) }) })
 }

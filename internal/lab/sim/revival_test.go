@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
 )
 
 // rollBack reboots sites on their last backups.
@@ -32,7 +34,8 @@ func TestFormerVotersAndOldDisksReviveNothing(t *testing.T) {
 			site.takeBackup()
 		}
 		s.network.split(former, s.except(former...))
-		s.operator.desire(0, []string{"C1", "D2", "E2", "A1", "B1"})
+		desired := &wire.DesiredVoters{Epoch: uint64(s.now), Sites: []string{"C1", "D2", "E2", "A1", "B1"}}
+		s.operator.requestAt("A1", 0, &wire.Request{Desired: desired}, func(*wire.Reply) {})
 		s.await(30*time.Second, "the change", func() bool { return slices.Equal(s.cell.voters(), s.at("A1", "B1", "C1", "D2", "E2")) })
 		s.runFor(3 * time.Second)
 		s.write(owner, h)

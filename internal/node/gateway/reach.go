@@ -13,6 +13,7 @@ import (
 // blockage is what a renewal says of the session's writes: that they do not reach its own node or, if it is a guest
 // here, that its own gets none through.
 func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Blockage) {
+	blocked.Guest = s.guest.Load()
 	switch named := len(renewal.BlockedCells); {
 	case renewal.Stalled:
 		blocked.Everywhere = true

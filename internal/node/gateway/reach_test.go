@@ -26,6 +26,7 @@ func TestARenewalEarnsPermitsOnlyWhereItsSessionsWritesPass(t *testing.T) {
 		"a guest that names too many": {true, &kestrelv1.RenewRequest{BlockedCells: make([]uint64, maxCarried+1)}, permit.Blockage{Everywhere: true}},
 	} {
 		s.guest.Store(test.guest)
+		test.want.Guest = test.guest
 		require.Equal(t, test.want, s.blockage(test.renewal), name)
 	}
 }

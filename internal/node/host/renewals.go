@@ -6,6 +6,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/permit"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID) {
 	r.holder.with(func(now time.Duration) {
 		blocked.Cells = slices.Concat(blocked.Cells, r.holder.behind[session])
-		r.holder.core.SetBeat(now + untilWallBeat())
+		r.holder.core.SetBeat(now + untilWallBeat(permit.Cycle))
 		r.holder.core.Renew(now, session, sequence, blocked)
 		overdue = r.holder.core.Overdue(now, session)
 	})
@@ -62,7 +63,7 @@ func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (ove
 }
 
 // UntilBeat is how long controllers should wait with their next renewals.
-func (r *Renewals) UntilBeat() time.Duration { return untilWallBeat() }
+func (r *Renewals) UntilBeat() time.Duration { return untilWallBeat(limits.RenewalPeriod) }
 
 // Trouble is for the node's log.
 func (r *Renewals) Trouble() (trouble permit.Trouble) {

@@ -1,0 +1,323 @@
+package permit
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// link is a session's dealings with one cell.
+type link struct {
+	session     *session
+	cell        *cell
+	holds, gone bool
+	// toldNarrow is what its last touch said of the node's links.
+	toldNarrow bool
+	// panel has the sponsors that its next permit should name, or is nil if the cell's regions are not known.
+	panel *panel
+	// permits has, oldest first, those that the node has asked for and that may still matter.
+	permits []*held
+	// provenAt is the time of the last renewal that did not say that its writes here are blocked.
+	provenAt time.Duration
+	// The last touch left at sentAt. The cell last answered one at answeredAt, which is Never until then.
+	sentAt, answeredAt time.Duration
+	// The node had then been waiting since answeredSince.
+	answeredSince time.Duration
+	anchor        anchor
+	// On probation it gets only trials. A touch from after probationAt can end that.
+	probation   bool
+	probationAt time.Duration
+	// plannedAt is since when it has held or awaited leases, or Never.
+	plannedAt time.Duration
+	// pause is how long to leave after a touch. It grows while they bring no permit.
+	pause time.Duration
+
+	attachment, newest, barrier, goneAt uint64
+	confirmed                           renewal
+	inDoubt                             bool
+}
+
+// anchor is a recent touch that was answered quickly, by which the cell dates later ones.
+type anchor struct {
+	index        uint64
+	sentAt, took time.Duration
+}
+
+// held is a permit as its node knows it.
+type held struct {
+	// panel is nil if it names no supports.
+	panel *panel
+	names [sponsorCount]uint64
+	// Its touch left at sentAt, behind any that had been waiting since an earlier time.
+	since, sentAt, ends time.Duration
+	state               touchState
+	// trial says that it is short because the node may be deaf.
+	trial bool
+}
+
+type touchState uint8
+
+const (
+	// unknown is a touch that has had no answer in its time. It may have been saved, or may yet be.
+	unknown touchState = iota
+	underWay
+	granted
+)
+
+// supported is the newest renewal that two of the permit's supports have answered.
+func (p *held) supported() uint64 {
+	var answered [sponsorCount]uint64
+	for i, b := range p.panel.backings {
+		if b.number == p.names[i] {
+			answered[i] = b.sequence
+		}
+	}
+	return middle(answered[0], answered[1], answered[2])
+}
+
+// outdatedBy reports whether a permit lacks a support, or has lost two. One new sponsor can wait for the next touch.
+func (p *held) outdatedBy(next held) bool {
+	changed := 0
+	for i, name := range p.names {
+		if name != next.names[i] {
+			changed++
+		}
+	}
+	return changed >= 2 || changed == 1 && slices.Contains(p.names[:], 0)
+}
+
+// latest is the last permit that the link has or awaits, or nil.
+func (l *link) latest() *held { return l.latestOf(func(*held) bool { return true }) }
+
+func (l *link) latestOf(counts func(*held) bool) *held {
+	for _, p := range slices.Backward(l.permits) {
+		if p.state != unknown && counts(p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// grantedUntil is when the last of its permits runs out.
+func (l *link) grantedUntil() time.Duration {
+	until := longAgo
+	for _, p := range l.permits {
+		if p.state == granted {
+			until = max(until, p.ends)
+		}
+	}
+	return until
+}
+
+// prune drops the permits that can confirm nothing more, and hold back none that can.
+func (l *link) prune(now time.Duration) {
+	for len(l.permits) > 1 && l.permits[0].state != underWay {
+		first := l.permits[0]
+		replaced := slices.ContainsFunc(l.permits[1:], func(p *held) bool {
+			return p.state == granted && p.ends >= first.ends && (p.panel != nil || first.panel == nil)
+		})
+		if first.state == granted && first.ends > now && !replaced {
+			return
+		}
+		l.permits = slices.Delete(l.permits, 0, 1)
+	}
+}
+
+func (l *link) lossy() bool { return l.panel != nil && l.panel.lossy }
+
+// earned is when a permit must end, by what the controller has said. A guest's writes take another way than its touches.
+func (l *link) earned() time.Duration {
+	s := l.session
+	if s.guest {
+		return l.provenAt + max(trialTime, s.ttl+touchGap)
+	}
+	return l.provenAt + lengthFor(s.ttl)
+}
+
+// shown is when a permit must end, by what the cell's answers have shown of the way there and back. So a node whose
+// touches arrive and whose answers do not, last answered at 0 s, can get no permit beyond 13 s.
+//
+// On a lossy way an answer comes now and then, and says little of the present. There it counts from when the node
+// began to wait, since the writes before that have been answered too.
+func (l *link) shown(now time.Duration) time.Duration {
+	ttl := l.session.ttl
+	switch {
+	case l.probation && l.answeredAt == Never && l.lossy():
+		// The cell cannot date a first touch, which may be seconds on its way.
+		return now
+	case l.probation && l.answeredAt == Never:
+		return l.probationAt + trialTime
+	case l.probation:
+		return l.answeredSince + trialTime
+	case l.answeredAt == Never && l.attachment == 0:
+		return min(l.cell.askedAt, now) + trialTime
+	case l.answeredAt == Never:
+		return min(l.cell.askedAt, now) + lengthFor(ttl)
+	case l.lossy():
+		return l.answeredSince + touchGap + lengthFor(ttl)
+	}
+	return l.answeredAt + intervalFor(ttl) + lengthFor(ttl)
+}
+
+// wish returns the permit that the link would ask for now, or false if it should wait for its sponsors.
+func (l *link) wish(now time.Duration) (held, bool) {
+	ttl, p, latest := l.session.ttl, l.panel, l.latest()
+	wish := held{ends: max(min(l.earned(), l.shown(now)), now+1)}
+	trial := held{ends: min(wish.ends, now+trialTime), trial: true}
+	if p == nil || p.failing {
+		if l.hears(latest) {
+			return wish, true
+		}
+		return trial, latest == nil || latest.panel != nil
+	}
+	given := 0
+	for i, b := range p.backings {
+		wish.names[i] = b.number
+		if b.number != 0 {
+			given++
+		}
+	}
+	impatient := now-p.madeAt >= unsupportedAfter(ttl)/2
+	switch {
+	case given == sponsorCount, given == sponsorCount-1 && impatient:
+		wish.panel = p
+		return wish, true
+	case latest != nil && latest.panel != nil:
+		wish.panel = latest.panel
+		wish.names = latest.names
+		return wish, true
+	}
+	return trial, latest == nil
+}
+
+// hears reports whether anything has come since a trial was asked for, from the cell or from two sponsors.
+func (l *link) hears(latest *held) bool {
+	switch {
+	case latest == nil || latest.panel != nil:
+		return false
+	case latest.state == granted || !latest.trial:
+		return true
+	}
+	return l.panel != nil && l.panel.echoed > 0 && l.panel.echoedAt > latest.sentAt
+}
+
+// gain is how much a touch would be worth now, in intervals. It is due at one.
+func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
+	s := l.session
+	if now < l.sentAt+l.pause || now-s.newest().at > touchGap {
+		return held{}, 0
+	}
+	wish, ready := l.wish(now)
+	latest := l.latest()
+	if wish.panel != nil {
+		// If the supports have outlived a trial, their permit goes on as if there had been none.
+		latest = l.latestOf(func(p *held) bool { return !p.trial })
+	}
+	useful := wish.ends > now+touchGap
+	recent := now-l.sentAt+gather < touchGap
+	switch {
+	case !ready:
+		return wish, 0
+	case latest == nil:
+		return wish, 1
+	case !useful && latest.state == underWay:
+		return wish, 0
+	case useful && wish.panel == nil && latest.panel != nil:
+		// An owner's trial races the withdrawals and its own doubt. A standby has nothing to lose by either.
+		if l.holds {
+			return wish, 1
+		}
+		return wish, float64(now-l.sentAt+gather) / float64(intervalFor(s.ttl))
+	case recent && wish.panel == nil && latest.trial && latest.ends > now+touchEvery:
+		// The sponsors may be back before a trial needs extending.
+		return wish, 0
+	case l.probation && latest.state == granted && l.earned() > now+touchGap && now-l.sentAt >= period-gather:
+		return wish, 1
+	case useful && !recent && (l.lossy() || latest.ends < now+touchEvery) && wish.ends > latest.ends+period:
+		// Short permits are renewed sooner.
+		return wish, 1
+	case useful && wish.panel != nil && latest.panel == nil:
+		return wish, 1
+	case useful && !recent && (latest.outdatedBy(wish) && l.holds || narrow != l.toldNarrow):
+		return wish, 1
+	}
+	// Renewals come a little early or late, and the touch should not slip to the next for that.
+	return wish, float64(wish.ends-latest.ends+gather) / float64(intervalFor(s.ttl))
+}
+
+// answered notes the cell's answer to a touch.
+//
+// An owner gives up its writes when it falls into doubt, and begins them again when it moves to another node. On a lossy
+// way it could so keep its leases for ever, and see no write saved. There it is on probation after either, until a
+// touch that was behind its new writes has been answered in time.
+func (l *link) answered(now time.Duration, asked *held, index uint64) {
+	switch {
+	case !l.lossy():
+		l.probation = false
+	case now+2*period > l.grantedUntil() || l.session.guest:
+		l.probation = true
+		l.probationAt = now
+	case asked.sentAt > l.probationAt+period:
+		l.probation = false
+	}
+	l.answeredAt = now
+	l.answeredSince = asked.since
+	if took := now - asked.sentAt; l.anchor.index == 0 || took <= l.anchor.took+(asked.sentAt-l.anchor.sentAt)/4 {
+		l.anchor = anchor{index, asked.sentAt, took}
+	}
+}
+
+// reattach voids the permits. A touch that is under way may yet be saved for the new attachment.
+func (l *link) reattach(attachment uint64) {
+	l.attachment = attachment
+	for _, p := range l.permits {
+		if p.state == granted {
+			p.state = unknown
+		}
+	}
+	l.confirmed = renewal{}
+	l.answeredAt = Never
+	l.newest = 0
+	l.barrier = 0
+}
+
+// advance finds the newest renewal that a permit covers, and reports whether that is news. A touch that names supports
+// replaces the permits before it once it is saved. So from its sending on they count only with those supports too.
+func (l *link) advance() (news bool) {
+	s := l.session
+	supported := s.newest().sequence
+	for _, p := range slices.Backward(l.permits) {
+		if p.panel != nil {
+			supported = min(supported, p.supported())
+		}
+		if p.state != granted {
+			continue
+		}
+		for _, r := range slices.Backward(s.renewals) {
+			if r.sequence <= l.confirmed.sequence {
+				break
+			}
+			if r.sequence <= supported && r.at+s.ttl <= p.ends {
+				l.confirmed = r
+				news = true
+			}
+		}
+	}
+	return news
+}
+
+func (l *link) confirmation() *wire.Confirmation {
+	assert(l.confirmed.sequence == 0 || l.attachment != 0, "only an attached session is confirmed")
+	return &wire.Confirmation{
+		Session: l.session.id, Cell: uint64(l.cell.id), Attachment: l.attachment, Sequence: l.confirmed.sequence,
+		Newest: l.newest, Barrier: l.barrier, GoneAt: l.goneAt,
+	}
+}
+
+// fallsIntoDoubt reports, once for each time, that the last confirmed renewal of an owner has outlived its TTL.
+func (l *link) fallsIntoDoubt(now time.Duration) bool {
+	was := l.inDoubt
+	l.inDoubt = l.holds && l.confirmed.sequence > 0 && now > l.confirmed.at+l.session.ttl
+	return l.inDoubt && !was
+}
