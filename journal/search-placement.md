@@ -8,6 +8,7 @@ A limited answer came from one site, 200 times of 200. With 21 tools that took t
 
 - **Spread.** A member takes one match of each site in turn. With `--max-per`, a returned host stands for those that it kept out. So one that expires on the way flags the answer,
   and of two reports of a host the better is kept, not the younger.
+  Spreading is not free: for 100 hosts of 200 sites the simulator spends 0.22 to 0.26 ms on a query, against 0.14 to 0.17 before these changes.
 - **Near** is an order: the distance, plus a fraction drawn from the host's ID and a salt. That reuses the merge of ordered answers, and rivals get different hosts. Asking regions in rings would spare the far ones. Not built.
 - **Totals.** Each group cannot add up its own hosts. One that crosses an edge is in two groups, whose members may have different batches, so any rule for which of them counts it gives 0 or 2 at times.
   One member of each region therefore pulls its groups, drops duplicates and adds up. A total travels as a row with the age of its oldest report, so every rule for ages and freezes holds for it unchanged.
