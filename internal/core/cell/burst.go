@@ -13,12 +13,24 @@ const preloadStep = 256
 type burst struct {
 	near   bool
 	overAt time.Duration
+	// suspects are the register's, as of the last review. A cell may have thousands of sessions, and few of these.
+	suspects []lease.SessionID
 }
 
 // BurstNear reports whether an owner's records are likely to move in a moment.
 func (c *Cell) BurstNear() bool { return c.burst.near }
 
+// suspectOwners visits the suspects that hold leases.
+func (c *Cell) suspectOwners(visit func(lease.Session) bool) {
+	for _, id := range c.burst.suspects {
+		if session, _ := c.state.Session(id); session.Held > 0 && !visit(session) {
+			return
+		}
+	}
+}
+
 func (c *Cell) expectBurst() {
+	c.burst.suspects = c.register.Suspects(c.burst.suspects[:0])
 	if c.burst.near = c.expiryNear(); c.burst.near {
 		c.burst.overAt = c.now + burstLasts
 	} else if c.now > c.burst.overAt {
@@ -53,8 +65,8 @@ func (c *Cell) prepareBurst() bool {
 		return false
 	}
 	left := preloadStep
-	c.state.Sessions(func(session lease.Session) bool {
-		if session.Held > 0 && !c.stands(session, heard) {
+	c.suspectOwners(func(session lease.Session) bool {
+		if !c.stands(session, heard) {
 			left -= c.state.Preload(session.ID, left)
 		}
 		return left > 0

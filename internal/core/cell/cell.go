@@ -62,8 +62,13 @@ func (c *Cell) Advance() time.Duration { return max(c.advance(), c.now) }
 
 func (c *Cell) advanceReplica() time.Duration {
 	next := c.Replica.Advance()
-	if c.state.TakeSessionsChanged() {
+	changed, all := c.state.TakeChangedSessions()
+	if all {
 		c.register.Copy(c.state.Sessions)
+		return next
+	}
+	for _, id := range changed {
+		c.register.CopyOne(id, c.state.Session)
 	}
 	return next
 }

@@ -116,8 +116,8 @@ func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) 
 // expiryNear reports whether an owner is missed by its sponsors, or says that its writes are blocked.
 func (c *Cell) expiryNear() bool {
 	near := false
-	c.state.Sessions(func(session lease.Session) bool {
-		near = session.Held > 0 && (!c.stands(session, heard) || c.register.Blocked(session.ID))
+	c.suspectOwners(func(session lease.Session) bool {
+		near = !c.stands(session, heard) || c.register.Blocked(session.ID)
 		return !near
 	})
 	return near
@@ -134,8 +134,8 @@ func (c *Cell) sitesWithCutOwners() map[string]bool {
 }
 
 func (c *Cell) cutOwners() (owners []lease.Session) {
-	c.state.Sessions(func(session lease.Session) bool {
-		if session.Held > 0 && c.register.Blocked(session.ID) {
+	c.suspectOwners(func(session lease.Session) bool {
+		if c.register.Blocked(session.ID) {
 			owners = append(owners, session)
 		}
 		return true

@@ -116,6 +116,7 @@ func (s *State) adopt(c *session, h *home, attached bool) {
 	if n := len(c.arrivals); n > 0 && c.arrivals[n-1].Home == h.Name && c.arrivals[n-1].Index == s.index {
 		return
 	}
+	s.unsaved.copiedIn = 0
 	if attached {
 		c.listedSince = 0
 	}

@@ -151,10 +151,11 @@ func TestAMoveCarriesTheSilenceOfOwners(t *testing.T) {
 
 	t.Log("the page was long on its way, and its end is repeated")
 	most = 8 * time.Second
-	next.TakeSessionsChanged()
+	next.TakeChangedSessions()
 	before, _ := next.Session(4)
 	next.ok(moveStep(wire.MoveStep_INSTALL, 1, &wire.ExportPage{After: "h/z", Silent: old.firstPage("h").Silent}))
-	require.True(t, next.TakeSessionsChanged())
+	_, all := next.TakeChangedSessions()
+	require.True(t, all)
 	require.Equal(t, []time.Duration{0, 3 * time.Second, 6 * time.Second, 8 * time.Second}, next.spent())
 	require.Equal(t, 5*time.Second, before.Arrivals[0].Spent, "a voter's copy has changed")
 }

@@ -52,8 +52,10 @@ func detached[M any, P interface {
 
 // unsaved lists what has changed since the last checkpoint.
 type unsaved struct {
-	// copiedIn is one more than the round in which TakeSessionsChanged last ran, until a session changes.
+	// copiedIn is one more than the round in which TakeChangedSessions last ran, or zero once any session may have changed.
 	copiedIn uint64
+	// uncopied names the sessions that have changed since then.
+	uncopied []SessionID
 	records  []*record
 	sessions map[SessionID]struct{}
 }
@@ -64,7 +66,12 @@ func (u *unsaved) record(r *record) {
 	}
 }
 
-func (u *unsaved) session(id SessionID) { u.sessions[id], u.copiedIn = struct{}{}, 0 }
+func (u *unsaved) session(id SessionID) {
+	u.sessions[id] = struct{}{}
+	if u.copiedIn != 0 {
+		u.uncopied = append(u.uncopied, id)
+	}
+}
 
 // SaveSome implements replica.Gradual.
 func (s *State) SaveSome() bool {

@@ -203,8 +203,12 @@ func (s *State) admit(id SessionID, controller *wire.Controller, identity string
 func (s *State) register(c *session) {
 	s.sessions[c.id] = c
 	s.places[c.Identity]++
+	s.attached = slices.Insert(s.attached, s.placeOf(c), c)
+}
+
+func (s *State) placeOf(c *session) int {
 	i, _ := slices.BinarySearchFunc(s.attached, c.id, func(other *session, id SessionID) int { return cmp.Compare(other.id, id) })
-	s.attached = slices.Insert(s.attached, i, c)
+	return i
 }
 
 // round is the log index of the last event that voided the expiries under way.
@@ -243,7 +247,11 @@ func (s *State) end(c *session) {
 	if s.places[c.Identity]--; s.places[c.Identity] == 0 {
 		delete(s.places, c.Identity)
 	}
-	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == c })
+	place := s.placeOf(c)
+	if s.attached[place] != c {
+		panic("lease: a session ends that is not attached")
+	}
+	s.attached = slices.Delete(s.attached, place, place+1)
 	if c.records.Len() > 0 {
 		s.addEnded(c)
 	}
@@ -312,9 +320,12 @@ func (s *State) Sessions(visit func(Session) bool) {
 	}
 }
 
-// TakeSessionsChanged reports whether the sessions may differ from the last call, Held, Room and Touched aside.
-func (s *State) TakeSessionsChanged() bool {
-	changed := s.unsaved.copiedIn != s.saved.Round+1
-	s.unsaved.copiedIn = s.saved.Round + 1
-	return changed
+// TakeChangedSessions names the sessions that may have come, gone or changed since the last call, Held, Room
+// and Touched aside, or says that all may have.
+func (s *State) TakeChangedSessions() (changed []SessionID, all bool) {
+	u := &s.unsaved
+	changed, all = u.uncopied, u.copiedIn != s.saved.Round+1
+	u.uncopied, u.copiedIn = nil, s.saved.Round+1
+	slices.Sort(changed)
+	return slices.Compact(changed), all
 }
