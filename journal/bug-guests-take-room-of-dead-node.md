@@ -27,6 +27,6 @@ Runs that failed, on four cores:
 **Cost:** with all floods at once, a node in a cgroup of 256 MiB peaked at 216 MiB, up from 193.
 
 **Left:** the run that failed after the fix lost 6 leases. The leases at all three nodes had fallen into doubt about three times each, so we take it for a fleet that is far short of processors. We did not trace it.
-Sessions that move also fill their first neighbour to the brim before they try the second, and that one goes on refusing calls for over 10 s.
+Sessions that moved also filled their first neighbour to the brim before they tried the second, and that one went on refusing calls for over 10 s. They are now [spread](grown-fleet.md#what-grew-with-the-fleet).
 
 **Test:** `TestSpareRoomHoldsANeighboursSessionsAndAGuestForEach`.

@@ -154,3 +154,15 @@ One run of each drill at `95198c1`, on a machine of eight cores. None had a viol
 | `heavy-load-faults` | Calm again within 2.5 s |
 | `memory-cap`, `disks-fill` | No node ended |
 | `burst-crash`; `dark-then-reboot`; `burst-reboot` | Write gap p99 7.6; 6.3; 17.4 s. The last waits for an operator |
+
+## Ten controllers a site, and the other faults
+
+Six machines' parts ran on one, with every flag of the workload, `--pause-owners` and `--clocks-apart`. A build whose histories' clocks were 6 s apart passed, and measured them as 6.00 s.
+
+| By arithmetic, for 20 million records on 128 machines of eight cores | Before | Now |
+|---|---|---|
+| Set-up, which was bound by its requests in flight | 52 s | 16 s, if the cores keep up |
+| The dark region's old fences, three at a time for each controller | 55 s | 6 s |
+| The check: 100 million operations over 64 machines | 0.4 GB each | The same |
+
+A load used to read back whether or not its records had failed back. It now waits for them, and fails if they do not come.

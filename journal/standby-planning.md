@@ -65,3 +65,5 @@ for them, or it would spread its first three members over every cell.
   160 sites. Past 640 sites it now asks them every 5 s, and stands by while they have orphans.
 - **Surveying alone was a stampede.** A node whose three surveyors were each 2 s late surveyed all cells itself. When 3,000 sites were short of processors,
   that was open to every node at once. In a region of over 32 sites a node now only moves on to the next candidate, with doubling patience.
+
+[The grown fleet](grown-fleet.md#one-way-to-plan-standbys) has since removed the limit of 640 sites.
