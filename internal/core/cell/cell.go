@@ -45,7 +45,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 func (c *Cell) SetTime(now time.Duration) {
 	c.now = now
 	c.Replica.SetTime(now)
-	c.register.SetTime(now, c.hearsMajority(), c.Commits())
+	c.register.SetTime(now, c.hearsMajority(), c.servesTouches())
 }
 
 // Receive takes a message from an authenticated site.

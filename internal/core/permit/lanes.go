@@ -47,6 +47,9 @@ func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.Spo
 func (l *lane) count(number uint64) {
 	l.share = min(l.share+shareStep, 1)
 	if number <= l.answered {
+		// It was only overtaken, as happens when a paused node answers many at once.
+		l.lossy = false
+		l.run++
 		return
 	}
 	if lost := number - l.answered - 1; lost > 0 {

@@ -116,8 +116,8 @@ func NewRegister(now time.Duration) *Register {
 // A cell serves while it has a leader that can commit.
 func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	assert(now >= r.now, "time does not go back")
-	// A longer step was a pause, in which touches may have come that are still unread.
-	step := min(now-r.now, period+gather)
+	// A longer step was a pause, in which touches may have come that are still unread. Half of it counts, up to touchGap.
+	step := max(min(now-r.now, period+gather), min((now-r.now)/2, touchGap))
 	if !serving || !r.serving || now-r.now > step {
 		r.servingSince = now
 	}
@@ -431,7 +431,7 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds(nil)
 		if at := verdict.BeliefEnds - early; r.now < at {
 			next = min(next, at)
-		} else if r.hadItsChance(e, verdict.Withdrawn) {
+		} else if r.hadItsChance(e, verdict.Withdrawn, commitTime) {
 			verdicts = append(verdicts, verdict)
 		}
 	}
@@ -440,19 +440,19 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 
 // hadItsChance reports whether the cell has served for long enough to blame the session for its silence. A node that
 // hears the cell may always act on the last answer: after an outage, its stale touch comes first and a good one next.
-func (r *Register) hadItsChance(e *entry, withdrawn bool) bool {
-	answered := r.served-e.servedWhenHeard >= touchGap
+func (r *Register) hadItsChance(e *entry, withdrawn bool, commitTime time.Duration) bool {
+	sinceAnswer := r.served - e.servedWhenHeard
 	if !withdrawn {
 		served := r.served - e.servedWhenDue
-		return served >= settleTime && (answered || r.now-e.dueAt-served < touchEvery)
+		return served >= settleTime && (sinceAnswer >= touchEvery || r.now-e.dueAt-served < touchEvery)
 	}
-	// An election takes less than touchEvery. A cell that has been down for 5 s around the withdrawal was likely
+	// An election takes less than touchEvery and a slow commit. A cell that has been down for 5 s around the withdrawal was likely
 	// cut off itself, and waits for 2 s.
 	lostAt := e.lostAt(e.newestNamed())
 	last := e.notices[slices.IndexFunc(e.notices, func(n notice) bool { return n.until == lostAt })]
 	served := r.served - last.served
 	down := r.now - last.servedAt - served
-	return (answered || max(e.heardAt, e.touchedAt) <= lostAt) && served >= min(down-touchEvery, settleTime)
+	return (sinceAnswer >= touchGap || max(e.heardAt, e.touchedAt) <= lostAt) && served >= min(down-touchEvery-commitTime, settleTime)
 }
 
 // Standing is Missing for a session that is not attached.

@@ -22,6 +22,9 @@ func (r *Replica) noteLogged(from uint64) {
 	r.logged = append(r.logged, logging{from, r.now})
 }
 
+// AppliedInTerm reports whether the replica has applied an entry of its present term.
+func (r *Replica) AppliedInTerm() bool { return r.appliedTerm >= r.identity.Term }
+
 // LoggedAt is a time by which the replica had the entry that it is applying.
 func (r *Replica) LoggedAt(index uint64) time.Duration {
 	for _, each := range slices.Backward(r.logged) {
