@@ -46,7 +46,7 @@ var siteScenarios = []Scenario{
 	{
 		Name:    "sponsors-die",
 		Summary: "One region's sponsors crash, and then those of the next: nothing may move",
-		Tune:    func(o *Options) { o.Sites, o.Workload.SpareNode = []int{6}, true },
+		Tune:    func(o *Options) { o.Sites = []int{6} },
 		Demand:  noWriteFails,
 		Play: func(d *Drill) {
 			for region := range 2 {
