@@ -51,6 +51,8 @@ func TestOnlyASiteThatNoPatchFitsGetsAWholeMap(t *testing.T) {
 				close(stopped)
 			}()
 		}
+		// A starting node swaps whole maps with a stranger.
+		time.Sleep(time.Second)
 		leader := caches["r0-s4"]
 		for range 2 * keptPatches {
 			next := proto.CloneOf(leader.Atlas().Map(region))
@@ -64,7 +66,12 @@ func TestOnlyASiteThatNoPatchFitsGetsAWholeMap(t *testing.T) {
 		for site, cache := range caches {
 			require.True(t, proto.Equal(leader.Atlas().Map(region), cache.Atlas().Map(region)), site)
 		}
-		require.Contains(t, []string{odd, absent}, <-wholeMaps)
-		require.Less(t, len(wholeMaps), 10, "of %d changes at %d sites", 2*keptPatches, len(caches))
+		var receivers []string
+		for len(wholeMaps) > 0 {
+			receivers = append(receivers, <-wholeMaps)
+		}
+		require.Subset(t, receivers, []string{odd, absent})
+		require.Equal(t, odd, receivers[0])
+		require.Less(t, len(receivers), 10, "of %d changes at %d sites", 2*keptPatches, len(caches))
 	})
 }
