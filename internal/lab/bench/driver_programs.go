@@ -93,8 +93,7 @@ func (c *commandLine) release(_ context.Context, key string) error {
 // handoff uses the command that takes a lease from its holder.
 func (c *commandLine) handoff(ctx context.Context, key, to string) error {
 	holder := c.holders[key]
-	_ = holder.Process.Kill() // Its session lasts for a TTL more.
-	defer holder.Wait()       //nolint:errcheck // It was killed.
+	defer func() { _, _ = holder.Process.Kill(), holder.Wait() }()
 	_, err := c.run(ctx, nil, nil, "handoff", key, to, "--fence", c.fences[key])
 	return err
 }

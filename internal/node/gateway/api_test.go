@@ -242,9 +242,10 @@ func TestListContinuesAtTheNearestReplicaUnlessThatLags(t *testing.T) {
 	owner, api := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}), c.api("r2-s1", auth.Anyone)
 	owner.hold("east/a", "first")
 	second := owner.hold("east/b", "old")
-	c.awaitApplied(east)
 	before, err := api.List(c.ctx, &kestrelv1.ListRequest{Prefix: "east/", Limit: 1})
 	require.NoError(t, err)
+	// Touches add entries at any time, so only now can the replica be known to have all that the page saw.
+	c.awaitApplied(east)
 
 	c.hub.Drop(func(m transporttest.Message) bool { return m.To == "r2-s0" && m.Lane == transport.LaneLog })
 	_, err = second.Put(c.ctx, []byte("new"))
