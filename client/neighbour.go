@@ -61,16 +61,28 @@ func (s *Session) callNeighbour(addrs []string, news func()) *neighbour {
 	ctx, cancel := context.WithCancel(s.life)
 	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1), news: news}
 	go func() {
-		for ctx.Err() == nil {
+		for pause := redialPause; ctx.Err() == nil; {
+			began := time.Now()
 			if h, found := s.findHost(ctx, addrs, second.parting()); found {
 				s.renewAsGuest(ctx, h, second)
 				next := slices.Index(addrs, h.addr) + 1
 				addrs = slices.Concat(addrs[next:], addrs[:next])
 			}
-			sleep.For(ctx, redialPause)
+			pause = s.pauseAfterVisit(pause, began)
+			sleep.For(ctx, pause)
 		}
 	}()
 	return second
+}
+
+// pauseAfterVisit doubles after each visit that has had no renewal confirmed. Where all nodes are slow, every one costs them a session's opening.
+func (s *Session) pauseAfterVisit(last time.Duration, began time.Time) time.Duration {
+	s.mu.Lock()
+	defer s.unlock()
+	if s.guestConfirmedAt.After(began) || s.patience.Extra() == 0 {
+		return redialPause
+	}
+	return min(max(2*last, time.Since(began)), mostEscapePause)
 }
 
 // findHost returns the first node to take the session as a guest. A TTL has no room for the silent ones to
@@ -150,6 +162,7 @@ func (s *Session) renewAsGuest(ctx context.Context, h host, second *neighbour) {
 			known := s.attached.Load()
 			for _, confirmation := range response.Confirmations {
 				s.confirm(confirmation)
+				s.guestConfirmedAt = time.Now()
 				s.guestConfirmed = max(s.guestConfirmed, confirmation.Sequence)
 			}
 			if second.news != nil && s.attached.Load() != known {

@@ -45,7 +45,9 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 func (c *Cell) SetTime(now time.Duration) {
 	c.now = now
 	c.Replica.SetTime(now)
-	c.register.SetTime(now, c.hearsMajority(), c.servesTouches())
+	// A cell whose machines are swamped may commit, and yet leave touches unread for longer than a permit lasts.
+	swamped := c.Swamped() && (c.Leading() || c.LeaderStarved())
+	c.register.SetTime(now, c.hearsMajority(), c.servesTouches() && !swamped)
 }
 
 // Receive takes a message from an authenticated site.

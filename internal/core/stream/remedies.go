@@ -14,6 +14,9 @@ const (
 )
 
 func (c *Caller) remedyCost() time.Duration {
+	if c.swamped {
+		return 2 * busyWithin
+	}
 	if c.starved {
 		return remedyPeriod + mostSlowness + backOff
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/permit"
+	"example.com/kestrel/internal/node/threads"
 )
 
 // blockage is what a renewal says of the session's writes: that they do not reach its own node or, if it is a guest
@@ -33,6 +34,10 @@ func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Bloc
 // Its client is told, and may find a node that does better.
 func (s *session) noteBlocked(overdue []group.ID, now time.Time) {
 	s.blocked = nil
+	if threads.Strain().Swamped() {
+		// The answers are likely here and unread, and the client's search would be more work for all.
+		return
+	}
 	for cell, l := range s.links {
 		if l.attached() && (slices.Contains(overdue, cell) || l.owedFor(now) >= permit.OverdueAfter) {
 			s.blocked = append(s.blocked, s.incarnation.public(cell))
