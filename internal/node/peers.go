@@ -6,6 +6,7 @@ import (
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/node/threads"
 )
 
 // openPeers loads the node's identity and binds its peer port.
@@ -15,9 +16,11 @@ func (n *Node) openPeers() (err error) {
 	}
 	n.gate = pki.NewGate(n.keyring)
 	n.transport, err = transport.Listen(transport.Options{
-		Site:       n.Site.Name,
-		Addr:       bindAddr(n.Config.Listen.PeerAddr, n.Site.PeerAddr),
-		Keyring:    n.keyring,
+		Site:    n.Site.Name,
+		Addr:    bindAddr(n.Config.Listen.PeerAddr, n.Site.PeerAddr),
+		Keyring: n.keyring,
+		// Search is shed first, and its stand-ins would be as slow as the members that they replace.
+		PutsOff:    func(lane transport.Lane) bool { return lane == transport.LaneSearch && threads.Strain().Swamped() },
 		QueueBytes: int(budget.Bytes(budget.Transport)),
 		Membership: n.membership,
 		Topology:   n.Topology,

@@ -57,3 +57,16 @@ func TestALongStallDoesNotPassForARecovery(t *testing.T) {
 	require.True(t, reading.Starved)
 	require.Equal(t, 12*time.Second, reading.Longest)
 }
+
+func TestOnlyAStarvedProcessOnAFullMachineIsSwamped(t *testing.T) {
+	p := &process{timers: 1}
+	p.Used(1, p.now)
+	require.False(t, p.run(time.Second, 0).Swamped())
+	reading := p.run(3*time.Second, 200*time.Millisecond)
+	require.True(t, reading.Swamped())
+	require.InDelta(t, 3, reading.Spell.Seconds(), 0.1)
+	p.Used(0.8, p.now)
+	require.True(t, p.Read(p.now).Swamped())
+	p.Used(0.7, p.now)
+	require.False(t, p.Read(p.now).Swamped())
+}

@@ -110,6 +110,9 @@ func (l *link) dialLoop() {
 		if !needed {
 			return
 		}
+		if putsOff := l.transport.options.PutsOff; putsOff != nil && putsOff(l.lane) {
+			wait = mostRedialPause
+		}
 		if wait > 0 {
 			select {
 			case <-l.transport.ctx.Done():

@@ -45,6 +45,8 @@ type Options struct {
 	Log      *slog.Logger
 	// QueueBytes bounds the messages that wait on each lane. Zero chooses the default.
 	QueueBytes int
+	// PutsOff, if set, reports whether new connections of a lane must wait for now.
+	PutsOff func(Lane) bool
 }
 
 // Transport is the Network of a real node. It is also a Prometheus collector.
