@@ -7,7 +7,8 @@ const MostCrowding = 3
 
 // A failover's burst needs about half of a machine. These are shares of its cores' time.
 const (
-	crowdedAbove = 0.55
+	// Crowding begins above the first, and then grows while the machine is above the second.
+	crowdedAbove, stillCrowdedAbove = 0.7, 0.55
 	// A machine that has been full counts as such until it has clearly more time.
 	fullAbove, fullDownTo = 0.9, 0.75
 	// One step less costs up to a third more, and all of them up to double. Neither may crowd the machine again.
@@ -18,9 +19,9 @@ const (
 // Used takes the share of the last second for which the machine's cores were at work, for anyone. Timers stay
 // punctual until that is nearly all. A process that is strained on an idle machine, as under a quota, counts it as full.
 //
-// One busy second is only a burst. Shares of 0.9, 0.9, 0.7, 0.5, 0.35 and 0.5 give a crowding of 0, 1, 2, 2, 1 and 1.
+// One busy second is only a burst. Shares of 0.9, 0.9, 0.6, 0.5, 0.35 and 0.5 give a crowding of 0, 1, 2, 2, 1 and 1.
 func (g *Gauge) Used(share float64, now time.Duration) {
-	busy := share > crowdedAbove || g.Read(now).Strained()
+	busy := share > crowdedAbove || g.crowding > 0 && share > stillCrowdedAbove || g.Read(now).Strained()
 	switch {
 	case busy && g.wasBusy:
 		g.crowding = min(g.crowding+1, MostCrowding)

@@ -19,8 +19,9 @@ func crowdingAfter(late time.Duration, shares ...float64) (steps []int) {
 }
 
 func TestCrowdingFollowsTheMachine(t *testing.T) {
-	require.Equal(t, []int{0, 1, 2, 2, 1, 1}, crowdingAfter(0, 0.9, 0.9, 0.7, 0.5, 0.35, 0.5))
+	require.Equal(t, []int{0, 1, 2, 2, 1, 1}, crowdingAfter(0, 0.9, 0.9, 0.6, 0.5, 0.35, 0.5))
 	require.Equal(t, []int{0, 0, 0, 0}, crowdingAfter(0, 1, 0.5, 1, 0.5), "bursts")
+	require.Equal(t, []int{0, 0, 0}, crowdingAfter(0, 0.6, 0.6, 0.6), "time to spare")
 	require.Equal(t, []int{0, 1, 2, 3, 3, 0}, crowdingAfter(0, 1, 1, 1, 1, 1, 0.1), "it ends with its cause")
 	require.Equal(t, []int{0, 0, 1, 2, 3}, crowdingAfter(70*time.Millisecond, 0, 0, 0, 0, 0), "a quota")
 }

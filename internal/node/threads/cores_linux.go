@@ -47,8 +47,9 @@ func (c *cores) used() float64 {
 }
 
 // countTicks adds up the lines of /proc/stat for some cores. Work of low priority gives way, so it counts as idle.
+// So does time that a hypervisor has taken, which comes and goes: if it matters, timers are late.
 func countTicks(stat []byte, allowed *unix.CPUSet) (sum ticks) {
-	const nice, idle, awaitingDisk, lastColumn = 1, 3, 4, 7
+	const nice, idle, awaitingDisk, stolen = 1, 3, 4, 7
 	for line := range bytes.Lines(stat) {
 		name, columns, _ := bytes.Cut(line, []byte(" "))
 		number, isCore := bytes.CutPrefix(name, []byte("cpu"))
@@ -58,12 +59,12 @@ func countTicks(stat []byte, allowed *unix.CPUSet) (sum ticks) {
 		if core, err := strconv.Atoi(string(number)); err != nil || !allowed.IsSet(core) {
 			continue
 		}
-		for column := range lastColumn + 1 {
+		for column := range stolen + 1 {
 			var field []byte
 			field, columns, _ = bytes.Cut(columns, []byte(" "))
 			count, _ := strconv.ParseUint(string(field), 10, 64)
 			sum.all += count
-			if column == nice || column == idle || column == awaitingDisk {
+			if column == nice || column == idle || column == awaitingDisk || column == stolen {
 				sum.idle += count
 			}
 		}
