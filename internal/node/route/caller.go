@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func (c *Caller) with(change func()) {
 	callbacks, due := c.core.Finish()
 	if !due.IsZero() && !due.Equal(c.armed) && c.ctx.Err() == nil {
 		c.armed = due
-		c.timer.Reset(due.Sub(now))
+		sleep.Reset(c.timer, due.Sub(now))
 	}
 	c.mu.Unlock()
 	callbacks.Run()
