@@ -21,11 +21,73 @@ The plan was to go by late timers, as all else does. But with many cores a timer
 at the edge of starvation, with nothing left for a failover. The gauge now also takes the share of the node's cores that were at work, once a second. Lateness counts as a full machine, which covers quotas.
 The price: a node cannot tell whether the rest is other nodes' work, which the beat lessens, or another program's.
 
-## What it gains
+At first the beat began at 55%, and stolen time counted as work. On 60 one-core machines that were a third busy on average, a few passed that mark, and writes took 110 and 207 ms
+beyond the round trip at p99. It now begins at 70%, without stolen time. That fleet has not run again.
 
-Two clusters of 60 nodes at the same moment on four cores, with the crowding forced, cells of 20, one pair:
+## What each change gains
 
-| Beat | Nodes, millicores | A leader | A node with no replica | Controllers |
-|---|---|---|---|---|
-| None | 1,229 | 93 | 14.5 | 320 |
-| 200 ms | 780 | 45 | 9.6 | 231 |
+Each row is two clusters of 60 nodes at the same moment on four shared cores, with the crowding forced. Compare only within a row. Every pair is listed, and 3% is noise.
+
+| Change | Cells of | Nodes, millicores | Also |
+|---|---|---|---|
+| No beat → 200 ms | 20 | 1,229 → 780 | A leader 93 → 45, a node with no replica 14.5 → 9.6, controllers 320 → 231 |
+| The same | 5 | 1,603 → 995 | |
+| 50 → 100 ms | 20 | 882 → 773 | |
+| All nodes touch a cell in the same 200 ms, as patient frames; a prototype | 20; 5 | 796 → 762; 967 → 924 | Each touch had been a round |
+| The same, with no beat, queries or load of writes | 5 | 618 → 546 | |
+| No wake-up for a timeout that was put off | 20; 20; 5 | 810 → 772; 594 → 579; 855 → 851 | Barely above the noise |
+| 0.5.0 → permits, shared witnesses, the beat of 200 ms and common touches | 20 | 1,160 → 754 | |
+
+Go only marks a timer that is reset to a later time, so we expected a wake-up at the old one, for every second heartbeat of every follower. Adding another timer makes it tidy up.
+A crowded node also looks for late answers while it is awake anyway. We timed the two together, and did not count a follower's wake-ups.
+
+| Beat | Beyond the quorum's round trip, p50 / p99, ms |
+|---|---|
+| None, alone on its cores; cells of 20 and of 5 | 14.9 / 32; 15.4 / 34 |
+| 50 ms | 40 / 71 |
+| 100 ms | 66 / 122 |
+| 200 ms | 114 / 215 |
+
+## The reference
+
+1,000 nodes on 32 cores, in turn, with `--warmup 5s --calm 8s`. The machine stays crowded, so the beat is 200 ms. **The nodes' time fell by 29%, where the aim was half.**
+
+| | 0.5.0 | `00e58854`, with common touches |
+|---|---|---|
+| Nodes' cores | 21.0, 21.6, 21.8 | 15.3, 14.9, 15.2 |
+| A node with no replica, % of a core | 1.48, 1.56, 1.59 | 1.18, 1.18, 1.19 |
+| Calm write at p50, ms | 189, 171, 178 | 210, 214, 213 |
+| At p99 | 439, 437, 437 | 331, 336, 332 |
+| Write gap at p99, s | 4.49, 3.44, 3.14 | 2.75, 2.82, 2.92 |
+| Stall at p99, s | 2.8, 2.3, 2.0 | 4.2, 3.4, 4.1 |
+| **False failovers** | 328, 0, 0 | **60,446, 2,600, 2,309** |
+
+To see whether the beat causes those, we ran `38fccb84` without it and with it, three times each. The host withheld much time in four runs: three gave no verdict, and one with the beat had 650 false failovers.
+The clean pair had 21,329 without the beat and 3,030 with it, on 21.0 and 16.3 cores. In both they came after the dark region's return, which fills the machine. So they do not need the beat.
+
+We guessed that a machine which the beat has relieved no longer paces the returning voters' catch-up. Pacing it whenever the machine is crowded cured nothing in those runs, and was dropped.
+120 and 160 nodes on four cores showed no false failover.
+
+## What is left
+
+A node with no replica still wakes 56 times a second, by one trace:
+
+| Cause | Wake-ups a second |
+|---|---|
+| Sponsors' answers | 15 |
+| Search, reports and the rest | 16 |
+| Writes and their answers | 10 |
+| Timers | 10 |
+| Renewals | 5 |
+
+So no wider beat can reach half. Of the nodes' time, 22% is the scheduler, its monitor and the kernel's switches, 14% the replicas' cores, 6% disks and 4% collection.
+The next step is for the farthest sponsor to answer only when another is late, which by count is worth about 3%.
+
+| Not kept, or not built | Why |
+|---|---|
+| A window of 15 ms between rounds, not 20 | 12 / 27 ms in place of 15 / 33, and 4% more and 2% less time in two runs in turn. It is worth taking, but `TestNodesThatIgnoreTheirStrainStayCollapsed` then recovers in one seed, which we did not trace |
+| Fewer allocations | 7.5% of the profile, but no caller has over 0.6% |
+| Writing from the sender's goroutine | At most 2% by the profile, and TLS cannot leave a write half done |
+| Writing on the renewals' beat | That beat is common to the fleet, so every cell would work at once |
+
+A saturated cell's messages are full already, so the beat does nothing for it.
