@@ -90,4 +90,5 @@ The next step is for the farthest sponsor to answer only when another is late, w
 | Writing from the sender's goroutine | At most 2% by the profile, and TLS cannot leave a write half done |
 | Writing on the renewals' beat | That beat is common to the fleet, so every cell would work at once |
 
-A saturated cell's messages are full already, so the beat does nothing for it.
+A saturated cell's messages are full already, and it was not tuned. In one pair of `kestrel bench cost --wan` on a busy machine, 0.5.0 and `6fe330a2` made 11,266 and 12,303
+single writes a core-second, and 16,091 and 16,469 batched ones. The aim was a third more.
