@@ -19,6 +19,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/node/inflow"
+	"example.com/kestrel/internal/node/threads"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -120,6 +121,10 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	controller.OwnAddress, controller.AddressUnlisted = g.ownAddress(request, controller)
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
+	}
+	if request.Guest && !request.Parting && threads.Strain().Swamped() {
+		// It would be confirmed no sooner here, and its cells and sponsors would cost new connections.
+		return nil, failf(kestrelv1.Failure_REFUSED, "the node is too short of CPU to take a guest")
 	}
 	if err := g.checkUnverified(who, len(request.Cursors)); err != nil {
 		return nil, err
