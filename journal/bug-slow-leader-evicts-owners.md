@@ -39,7 +39,7 @@ The cases `failover/*-leader-*`, one run each. Sixty records are written once a 
 
 ## What remains
 
-- A leader that only stutters stays, since it is quick between its pauses.
+- A leader that only stuttered stayed, [until its stalls counted](slow-sites.md).
 - The other reasons to give way stay too: a stalled disk, a log that stands still, clogged connections, a broken link. Each is a time that never ends, and must act even if nobody offers.
 - A narrow link looks well once it carries no load. After a minute the leadership may return to it by rank, and leave again.
 - Under a checked load, owners were still briefly in doubt 88 times in the 45 s at 700 ms, against 319. That was before a late relay was replaced.
