@@ -1,7 +1,7 @@
 # Permits and sponsors
 
-Package `permit` is to replace the relays of package `liveness`. Its doc has the contract, `timings.go` its 15 durations (`cell/timings.go` has two more), and `testdata/` what it does in each fault.
-It is built, and off by default: `KESTREL_PERMITS=shadow` runs it beside the relays, and `obeyed` alone. [What is left](#what-is-left) is at the end.
+Package `permit` replaced the relays. Its doc has the contract, `timings.go` its durations, and `testdata/` what it does in each fault.
+[The second version](#the-second-version) and [what is left](#what-is-left) are at the end.
 
 ## The problem
 
@@ -15,8 +15,7 @@ The excuses for all that took 20 judges of silence and over 200 durations. [Stri
 | Node: touches, lanes to sponsors, confirmations | `permit.Holder`; run by `host/permits.go` and `sim/permits.go`. It gives the gateway the same `Confirmation` as relays do, so clients are unchanged |
 | Sponsor | `permit.Sponsor`; `socket.Backlog` says whether its input is unread or was dropped |
 | Cell | `permit.Register`; `cell/permits.go` proposes; `lease/touch.go` is the log's part |
-| Shadow | `cell/shadow.go`, `host/shadow.go`; the metrics are `kestrel_permit_*` |
-| Checks | `models/permit.pml`; `TestScripts`; `TestNoFaultsMakeTwoBelievers`; `TestSeedsWithPermits`; `go test ./internal/lab/sim -permits` for all scripts |
+| Checks | `models/permit.pml`; `TestScripts`; `TestNoFaultsMakeTwoBelievers`; the simulator |
 
 ## Decisions
 
@@ -108,44 +107,53 @@ A disagreement is counted only after 8 s, so these short drills could have misse
 Each row is one run. Nearly every lease was in doubt during the squeeze. We have not traced the eviction. Our guess is a controller or node that was itself starved for 1.45 s
 before any gap had bought it patience. A sponsor that is starved could wait longer, as today's voters do, at the price of slower failovers on a full machine. The reference drill has not been run with permits.
 
+## At size
+
+The first version against the relays, in turn on 32 quiet cores, three runs each.
+
+| Reference drill | Doubts | Write gap p99, s | Stall p99, s | Nodes' cores |
+|---|---|---|---|---|
+| Relays | 157,537; 39,954; 47,129 | 5.09; 2.61; 2.52 | 1.77; 0.77; 0.79 | 22.0 to 22.8 |
+| Permits | **0; 0; 0** | 2.89; 2.83; 2.51 | 1.15; 1.28; 1.41 | 22.5 to 23.9 |
+
+Neither had a false failover. The [400 sites of ten controllers](many-controllers.md) were spoilt: the host withheld 25 to 160% as much time as it gave, and two runs of each timed out.
+In the third, relays had 1,004,615 doubts and permits 8,306, with gaps of 6.6 and 7.1 s. The shadow's disagreements were never counted at size.
+
+## The second version
+
+The first failed 17 of the 111 cases of `cases/failover`, nine of which the relays failed too. We had guessed that small touches pass where writes do not, and planned to pad them.
+A trace of every touch, answer and expiry showed other causes, and no touch is padded. Figures are single runs on a crowded machine. The rules were added in a few batches, so each gain is attributed by its trace.
+
+| Rule | What it cured |
+|---|---|
+| **The time belongs to the session.** A guest, or a session that has just moved, earns only trials. A node that is narrow and stuck says so at once | Most late failovers: each hop to a neighbour had bought a new 10 s. `grant-never-reaches-heirs-site` 15.3 to 5.3 s; `cut-sites-fail-one-by-one` 15.5 to 6.2; `stutter-delays-later-failover` 17.2 to 12.6 |
+| **A lossy way proves only the past.** There a permit counts from when the node began to wait, or the session's writes did. After a lapse it earns trials | An owner in doubt gives up its write, a late answer revives it, and so on for ever. `long-ttl-hardly-hears` 32 s to 13.3, 13.4 and 14.1 |
+| **Ask before the doubt.** The trial goes after 0.7 s of silence, not 1.5, and the node keeps its old permit beside it. Sponsors that fail twice are not named for 10 s | Doubt when two sponsors stall. It costs a touch for each owner's link in a blip |
+| **A permit with supports replaces its node's earlier ones** | A first trial, or a standby's permit with other sponsors, delayed a later failover by up to 10 s. One such session sets a drill's p99. The model holds in 22 million states, and finds two believers if the node waits for the answer before it obeys the new supports |
+| **A home takes its supports along**, and the time for which its old cell has served | `moves-keep-cut-owner` 19.2 to 6.9 s; the drill `home-moves` 6.2 to 1.9 |
+| **Slow disks cost no permit time.** Touches do not wait for each other, and count from their arrival in the log. An expiry is proposed early by what a commit takes over 3 s. A touch that asks for nothing voids none | `slow-disks-keep-cut-owner` 18.1 to 11.4 s; `slow-disks-delay-long-ttls` 23.1 to 12.6 |
+| **A cell blames nobody for its own outage.** It serves only from its term's first entry. Withdrawals from an outage wait. A stale touch gets time for the next | Healthy owners that were ended just after a heal: 7 in 1,500 seeds before, none in 800 after |
+| **A starved cell in which most sessions are late counts an eighth of its time** | In `squeeze` an owner was ended while its good touch had been on its way for 3.8 s |
+
+### What failed
+
+- *Telling loss by the share of answers.* A stall looks the same. Gaps in a lane's numbers tell them apart, but a paused node's burst of answers can arrive out of order, and that evicted a healthy waiter in the simulator. A late number now clears the verdict.
+- *A second of grace for every touch that shows a new answer.* A blocked owner with a long TTL touches each second, and was never ended. There is now one grace, and only after an outage.
+- *Counting half of any starved cell's time.* A starved cell that loses its leader then took over 17 s, not 15.5.
+- *A running estimate of the node's clock* would shorten touches. It was not built: after a frozen virtual machine it would stay wrong.
+- Two outages of 7 s, 0.5 s apart, began to evict a TTL of 10 s. Over 100 phases, both versions evict in 3, and neither does at 0.6 s. The test now sweeps the phases.
+
+## What follows from promise 3
+
+- **Heavy loss evicts an owner soon after a saved write.** The cell cannot know whether its answer arrived. If none has for 10 s it must act, and only the next message could show otherwise, which loss may delay for any time.
+  So some such evictions cannot be avoided. Ours come 4 to 10 s after a write, and may be more than need be.
+- **Blips or outages that pass no exchange for 11 s evict a long TTL**, since they look like a lasting cut.
+
 ## What is left
 
-With permits obeyed, 95 of the 107 cases of `cases/failover` passed in one run, on three crowded cores. Twelve of those are known issues of the relays, though some of them are races that can pass anyway. These did not:
-
-| Cases | Took | Cause, from reading | Remedy |
-|---|---|---|---|
-| `heavy-loss-keeps-leases`, `long-ttl-hardly-hears`, `stutter-delays-later-failover`, `moves-keep-cut-owner`; in earlier runs `small-packets-keep-leases` | 17 to 32 s | A small touch passes now and then where no write does, or is answered too late to be of use | After a write that got no answer, pad the touch to its size until a write is saved. Date a permit by the sending of the last answered touch, not by its answer, and let a starved cell not count as serving. Watch `squeeze` |
-| `slow-disks-keep-cut-owner`, `slow-disks-keep-late-owner`, `one-slow-disk-delays-failover` | 15 to 19 s | The permit's 10.3 s, and then two slow syncs | Propose an expiry early by the last commit's time. The hold is limited to 0.3 s now |
-| `cut-waiters-fail-one-by-one`, `grant-never-reaches-heirs-site` | 15.0 to 17.2 s | Two ends in a row, each a little later than with relays. A queue ignores tiers | Pass over narrow and blocked waiters. Touch at once when a page is due |
-| `cut-sites-fail-one-by-one` | 40 s | Not found. The narrow sites may be the healthy heir's sponsors, which makes it narrow too | Replace a sponsor whose lane alone is narrow |
-| `unheard-standby-inherits` | | The owner loses only UDP, and goes on under a permit. The case demands its eviction | A new case that accepts an owner which writes |
-| `cut-standby-starts-anew-at-neighbour` | No verdict | A known issue of the relays | |
-
-The simulator ran 1,500 seeds with permits. None had two believers or missed a grant. **Seven ended an owner that its checker calls healthy.** The three that we read look like the loss of two sponsors,
-whose withdrawal at 1.45 s comes before the node's trial at 1.5 s. A trial after about 0.9 s should cure that, and none of the seeds of `TestSeedsWithPermits` shows it. It would cost two touches for each link after a blip.
-A guest's doubt in `pause-leader` needs its node to hold a permit beforehand, or to be handed one.
-
-A second run of those twelve passed `cut-waiters-fail-one-by-one` (13.7 s) and `one-slow-disk-delays-failover` (14.4 s).
-
-Then, before the default changes:
-
-1. Have `squeeze` pass five times in a row. Run the reference in the shadow. Stop if `kestrel_permit_shadow_total` has any `only_withdrawn` or `only_ran_out`.
-2. A node's clock now bears on one believer: a permit that names no supports is believed on that clock alone. It counts a suspend, but not a virtual machine that is frozen with its clocks. Say so in `docs/promises.md`.
-3. A forced revoke that its owner does not hear of is believed for up to 11 s, not a TTL. `backup.goneAfter` and `gateway.readAfter` should be derived from `permit.Longest`.
-4. A missed push is now noticed at the next touch, not the next renewal. If that shows, let the leader tell the heir's node on its stream.
-5. `go test ./internal/lab/sim -permits` fails about 20 scripts. Those that we read assert the relays' own rules or times: waits of moves and swaps for silent owners, slow standbys coming last, counts of log entries,
-   and an owner that reaches the leader only through a proxy, which now keeps its lease. `sim/health.go` must learn that a stream which stands still costs a lease.
-
-To delete with the switch:
-
-| Where | What |
-|---|---|
-| `core/liveness` | All of it, into `experiments/`, with the relays' half of `lab/renewalsim`. Placement, search's shards, `gateway/plans.go` and two drills keep off the sites in `relays.Layout` |
-| `core/cell` | `hearsay.go`, `witness.go`, `shadow.go`; `timeSilences` and what it calls; `silenceCase`, keeps and lapses in `warden.go`. `permit.Mode` |
-| `core/lease` | Nothing that an old log needs. `lapse.go`'s dates, and the branch of `silentClaimants` for `Unheard` |
-| `core/replica` | `Vouching`, barriers in the log, `Shifted`, and the waits of swaps and moves for `ExpiryNear` |
-| `node/host` | `relay.go`, `shadow.go`'s outcomes, and the relays' half of `renewals.go` |
-| `node/gateway` | `paths.go`, which should keep the home cell's sponsors instead, so that a first session needs no trial. `reach.go`, which under permits only probes, and tells clients `Blocked` |
-| `core/stream` | `way.go`, `traffic.go` |
-| Clients | `unsaved.go`, and the parts of `scout.go` and `neighbour.go` that follow `Blocked`. `stall.go` and `stall.py` stay until a client has a sign of life on its data connection |
-| Others | `proto/wire/liveness.proto` but for `Confirmation`; `models/expiry.pml`, `voters.pml`; the drill `relays-die`; `slow-collector-stops-region`, which should slow a sponsor |
+- The second version has not been timed at size by itself.
+- On lossy ways the bound is likely and not certain: `heavy-loss-keeps-leases` took 17 s in one run of three before the last change to the rule for lapses.
+- After all voters restart, a failover waits up to 11.3 s, since no replica knows the permits.
+- Checks of heirs still pad the stream that carries their own grants, and so cost narrow standbys their leases. They need a connection of their own.
+- A stream hardly works at round trips of 2 s: it is left for another way before its answers come. Each way now gets more time than the last, which has not been measured alone.
+- Renewals are 200 ms apart whatever the TTL, and elections do not follow it. Only the trial's time does.

@@ -21,8 +21,6 @@ const (
 	// A voter that has heard no majority for this long is cut off. That is less than an outage which costs supports,
 	// and more than followers that were at rest take to hear each other when their leader has gone.
 	isolatedAfter = 1200 * time.Millisecond
-	// A voter proposes an expiry itself if the leader has left it for this long.
-	deputyAfter = time.Second
 	// A voter that has been silent this long is taken to have gone with its region's controllers.
 	voterGoneAfter = time.Second
 )

@@ -12,14 +12,19 @@ func (s *State) touch(touch *wire.Touch) *wire.Result {
 		if c == nil {
 			continue
 		}
-		c.Touched = s.index
+		// One that asks for no time only tests the way, and must not void an expiry.
+		if touched.LastsMs > 0 {
+			c.Touched = s.index
+		}
 		// Nothing has changed that would call for a new copy of the sessions.
 		s.unsaved.sessions[c.id] = struct{}{}
 		answer.Attachments[i] = c.Attachment
 		answer.Newest[i] = c.Newest
 		answer.Barriers[i] = c.Barrier
 		if s.Touched != nil {
-			s.Touched(s.describeSession(c), touch, touched)
+			described := s.describeSession(c)
+			described.Touched = s.index
+			s.Touched(described, touch, touched)
 		}
 	}
 	return &wire.Result{Touched: answer}

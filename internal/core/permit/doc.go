@@ -5,10 +5,12 @@
 //
 //  1. Permit. Every 3 s a node sends each of a session's cells a touch, which is an empty write. A saved touch
 //     is a permit. It lasts 10 s from the last moment at which the controller renewed with its writes passing, and
-//     the node had an answer from the cell. A TTL of over 9 s makes that up to 11 s.
+//     the node had an answer from the cell. A TTL of over 9 s makes that up to 11 s. A way that has yet to show that it
+//     carries the session's writes earns only trials of 4 s.
 //  2. Support. Every 200 ms a node sends the session's renewals to three sponsors, one in each of the cell's
 //     regions. Each answers under a random number, its support. After a TTL of silence it withdraws that number for
-//     good, and tells the cell's voters. A permit names three supports, or none.
+//     good, and tells the cell's voters. A permit names three supports, and then replaces its node's earlier ones.
+//     Once they falter, the node asks for one that names none, before they are withdrawn.
 //  3. One believer. A renewal is confirmed if its TTL ends within a permit, and two of that permit's supports
 //     have answered it, if it names any. A cell ends a session when every permit has run out or lost two supports.
 //  4. Lateness. Whoever has unread input, or has been paused, judges nobody for that time. Whoever is answered late
@@ -17,7 +19,7 @@
 // Rule 1 alone gives a failover within 15 s, and needs only the record's cell. It is the one rule for every partial
 // failure: no write, no permit. Rule 2 only adds speed. So wherever it is in doubt it does nothing: a sponsor that
 // restarts withdraws nothing, a voter that has been out of touch ignores withdrawals, and a replica that starts
-// assumes a new permit that names none. A home that moves takes along the time that its sessions have left.
+// assumes a new permit that names none. A home that moves takes along its sessions' permits.
 //
 // A session inherits nothing while two sponsors miss it, or its touches are late. It inherits last while its node's
 // links drop large packets. Its node lets its supports lapse if it is deaf, or if the controller's writes are blocked.

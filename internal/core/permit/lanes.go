@@ -174,7 +174,7 @@ func (h *Holder) panelFor(now time.Duration, s *session, posts Posts) *panel {
 			return p
 		}
 	}
-	made := &panel{backings: backings, madeAt: now, echoedAt: now, askedAt: Never}
+	made := &panel{backings: backings, madeAt: now, echoedAt: now, failedAt: longAgo, askedAt: Never}
 	made.assess(now, s.ttl)
 	s.panels = append(s.panels, made)
 	return made

@@ -163,7 +163,7 @@ func (l *link) shown(now time.Duration) time.Duration {
 // wish returns the permit that the link would ask for now, or false if it should wait for its sponsors.
 func (l *link) wish(now time.Duration) (held, bool) {
 	ttl, p, latest := l.session.ttl, l.panel, l.latest()
-	wish := held{ends: max(min(l.earned(), l.shown(now)), now+1)}
+	wish := held{ends: max(min(l.earned(), l.shown(now)), now)}
 	trial := held{ends: min(wish.ends, now+trialTime), trial: true}
 	if p == nil || p.failing {
 		if l.hears(latest) {
@@ -210,7 +210,7 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 	}
 	wish, ready := l.wish(now)
 	latest := l.latest()
-	if wish.panel != nil {
+	if wish.panel != nil && l.attachment != 0 {
 		// If the supports have outlived a trial, their permit goes on as if there had been none.
 		latest = l.latestOf(func(p *held) bool { return !p.trial })
 	}
@@ -234,10 +234,10 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 		return wish, 0
 	case l.probation && latest.state == granted && l.earned() > now+touchGap && now-l.sentAt >= period-gather:
 		return wish, 1
-	case useful && !recent && (l.lossy() || latest.ends < now+touchEvery) && wish.ends > latest.ends+period:
+	case useful && !recent && latest.state == granted && (l.lossy() || latest.ends < now+touchEvery) && wish.ends > latest.ends+period:
 		// Short permits are renewed sooner.
 		return wish, 1
-	case useful && wish.panel != nil && latest.panel == nil:
+	case useful && wish.panel != nil && latest.panel == nil && l.attachment != 0:
 		return wish, 1
 	case useful && !recent && (latest.outdatedBy(wish) && l.holds || narrow != l.toldNarrow):
 		return wish, 1

@@ -67,7 +67,7 @@ func TestNoFaultsMakeTwoBelievers(t *testing.T) {
 			commands := [][]string{
 				{"cut", place(), place()}, {"delay", place(), place(), span()}, {"heal"}, {"pause", pick("a", "b", "c"), span()},
 				{"restart", pick("a", "b", "c", "cell")}, {"controller", pick("renews", "renews", "hangs", "blocked")},
-				{"cell", pick("serves", "serves", "leaderless", "isolated")}, {"overflow", pick("a", "b")}, {"narrow"},
+				{"cell", pick("serves", "serves", "leaderless", "isolated")}, {"overflow", pick("a", "b")}, {"narrow"}, {"lossy"},
 			}
 			s.play(commands[random.IntN(len(commands))])
 			s.play([]string{"run", span()})
@@ -102,6 +102,46 @@ func TestAHomeBringsWhatIsLeftOfItsPermits(t *testing.T) {
 	require.Equal(t, second+withDrift(permitTime), endsAt(8*second))
 	arrived.Arrivals = append(arrived.Arrivals, lease.Arrival{Home: "other", Index: 9})
 	require.Equal(t, 9*second+Longest, endsAt(9*second), "one home's word is not another's")
+}
+
+func TestAHomeBringsItsSupports(t *testing.T) {
+	from, to := NewRegister(0), NewRegister(0)
+	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 5, ListedSince: 5}
+	from.Touch(session, &wire.Touch{Holder: 1, Number: 1}, &wire.Touch_Session{LastsMs: 3_000}, 0)
+	from.Touch(session, &wire.Touch{Holder: 2, Number: 2}, &wire.Touch_Session{LastsMs: 10_000, Supports: []uint64{1, 2, 3}}, 0)
+	arrivals := []lease.Arrival{{Home: "h", Index: 9, Permits: from.Pack(session, true)}}
+	arrived := to.update(lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 9, AdoptedAt: 9, Arrivals: arrivals})
+	ends, _ := arrived.beliefEnds(nil)
+	require.Equal(t, withDrift(permitTime), ends)
+	to.Hear(&wire.Withdrawal{Sessions: []uint64{1, 1}, Supports: []uint64{1, 3}, LeftUs: []uint32{0, 0}})
+	ends, withdrawn := arrived.beliefEnds(nil)
+	require.True(t, withdrawn)
+	require.Equal(t, withDrift(3*time.Second), ends, "another node's permit needs no supports")
+}
+
+func TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate(t *testing.T) {
+	endsAt := func(starved bool, late int) time.Duration {
+		r, sessions := NewRegister(0), make([]lease.Session, 10)
+		r.Starved = starved
+		for i := range sessions {
+			sessions[i] = lease.Session{ID: lease.SessionID(i + 1), TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1}
+		}
+		r.Copy(slices.Values(sessions))
+		for now := time.Duration(0); ; now += period {
+			r.SetTime(now, true, true)
+			for i, session := range sessions {
+				if now == 0 || i >= late && now%touchEvery == 0 {
+					r.Touch(session, &wire.Touch{Holder: 1}, &wire.Touch_Session{LastsMs: 10_000}, now)
+				}
+			}
+			if verdicts, _ := r.Judge(0); len(verdicts) > 0 {
+				return now
+			}
+		}
+	}
+	require.Less(t, endsAt(false, 8), 11*time.Second)
+	require.Less(t, endsAt(true, 5), 11*time.Second)
+	require.Greater(t, endsAt(true, 8), 18*time.Second)
 }
 
 type roster []string

@@ -16,7 +16,9 @@ const mostPermits, mostNotices = 8, 16
 
 // Register is one replica's account of its cell's permits.
 type Register struct {
-	entries map[lease.SessionID]*entry
+	// Starved says that the cell is short of processor time. It is behind if most of its sessions are late as well.
+	Starved, behind bool
+	entries          map[lease.SessionID]*entry
 	// order has them in the order of their IDs, as of the last Copy.
 	order []*entry
 	now   time.Duration
@@ -118,6 +120,9 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	assert(now >= r.now, "time does not go back")
 	// A longer step was a pause, in which touches may have come that are still unread. Half of it counts, up to touchGap.
 	step := max(min(now-r.now, period+gather), min((now-r.now)/2, touchGap))
+	if r.behind {
+		step /= behindShare
+	}
 	if !serving || !r.serving || now-r.now > step {
 		r.servingSince = now
 	}
@@ -422,6 +427,7 @@ func (e *entry) missedSince(now time.Duration) time.Duration {
 // judged 3 s before its end. A touch that has come by then is ahead of the expiry in the log, and voids it.
 func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next time.Duration) {
 	next = Never
+	r.behind = r.Starved && r.mostAreLate()
 	early := min(max(commitTime-touchEvery, limits.MostHold), LongestHold)
 	for _, e := range r.order {
 		if r.now >= e.dueAt {
@@ -436,6 +442,21 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 		}
 	}
 	return verdicts, next
+}
+
+// mostAreLate leaves out the sessions that their sponsors miss. Then the fault is likely the cell's, and no heir would do better.
+func (r *Register) mostAreLate() bool {
+	late, timely := 0, 0
+	for _, e := range r.order {
+		switch {
+		case e.missedSince(r.now) != Never:
+		case r.now > e.dueAt+2*touchGap:
+			late++
+		default:
+			timely++
+		}
+	}
+	return late > max(timely, leastCrowd)
 }
 
 // hadItsChance reports whether the cell has served for long enough to blame the session for its silence. A node that

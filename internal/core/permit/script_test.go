@@ -35,6 +35,7 @@ var rewrite = flag.Bool("rewrite", false, "replace the scripts' expected output;
 //	overflow SPONSOR        its socket drops everything until the next heal
 //	restart SPONSOR|cell
 //	cell STATE              serves, leaderless or isolated
+//	lossy                   the node hears only every tenth answer of each sponsor until the next heal
 //	narrow                  the node's link drops large datagrams until the next heal
 //	count                   prints the messages since the last count
 func TestScripts(t *testing.T) {
@@ -79,6 +80,7 @@ type stage struct {
 	delays             map[[2]string]time.Duration
 	datagrams, touches int
 	narrow, toldNarrow bool
+	lossy              bool
 
 	holder                  *Holder
 	controller              string
@@ -141,7 +143,10 @@ func (s *stage) play(words []string) {
 		}
 	case "narrow":
 		s.narrow = true
+	case "lossy":
+		s.lossy = true
 	case "heal":
+		s.lossy = false
 		s.narrow = false
 		clear(s.delays)
 		for _, sponsor := range s.sponsors {
@@ -167,7 +172,7 @@ func (s *stage) start(ttl time.Duration) {
 	s.controller, s.cellState, s.sent, s.index = "renews", "serves", nil, 1
 	s.ended, s.namesNoSupport, s.standing = false, false, Fit
 	s.believes, s.believesUntil = true, ttl
-	s.narrow, s.toldNarrow = false, false
+	s.narrow, s.toldNarrow, s.lossy = false, false, false
 	for _, name := range []string{"a", "b", "c", "a2", "b2", "c2"} {
 		s.restart(name)
 	}
@@ -360,6 +365,9 @@ func (p *stagedSponsor) step() {
 func (p *stagedSponsor) ToNode(_ string, message *wire.RenewalMessage) {
 	s := p.stage
 	s.datagrams++
+	if s.lossy && message.Sponsor.Number%10 != 0 {
+		return
+	}
 	s.send(p.name, "node", func() { s.holder.Receive(s.now, p.name, message.Sponsor) })
 }
 

@@ -57,7 +57,10 @@ type panel struct {
 	madeAt, echoedAt, askedAt time.Duration
 	// A failing panel is named in no permit. A lossy one fails for lost packets, and not for lateness or an outage.
 	failing, lossy bool
-	used           bool
+	// One that has relapsed must go for a permit's time without failing, since each return to it risks a doubt.
+	relapsed bool
+	failedAt time.Duration
+	used     bool
 }
 
 func (s *session) find(id group.ID) (int, bool) {
@@ -130,7 +133,12 @@ func (p *panel) assess(now, ttl time.Duration) {
 		}
 	}
 	fails := silence >= unsupportedAfter(ttl) || waited >= unsupportedAfter(ttl)*15/8 || share < halfShare
-	p.failing = fails || p.failing && (share < soundShare || lossyLanes >= 2)
+	if fails {
+		p.relapsed = p.relapsed || !p.failing && now-p.failedAt < permitTime
+		p.failedAt = now
+	}
+	p.relapsed = p.relapsed && now-p.failedAt < permitTime
+	p.failing = fails || p.relapsed || p.failing && (share < soundShare || lossyLanes >= 2)
 	p.lossy = silence >= deafAfter || p.failing && lossyLanes > 0
 }
 

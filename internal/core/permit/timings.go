@@ -54,6 +54,8 @@ const (
 	repeats = 3
 	// A replica adds one part in driftShare to a permit, for clocks whose rates differ.
 	driftShare = 32
+	// A cell that is behind has more than leastCrowd late sessions. One part in behindShare of its time counts as served.
+	leastCrowd, behindShare = 3, 8
 	// Each renewal counts for shareStep in a lane's share of answers. A panel fails below halfShare, until it is back at
 	// soundShare.
 	shareStep             = 1.0 / 8
@@ -64,6 +66,9 @@ const (
 
 // LongestHold is how much sooner than the end of a belief a cell with slow disks may propose an expiry.
 const LongestHold = settleTime
+
+// DeputyAfter is how long a voter leaves an expiry to the leader.
+const DeputyAfter = touchGap
 
 // Cycle is the time in which every cell has had its turn to be touched.
 const Cycle = touchEvery
