@@ -18,7 +18,7 @@ const mostPermits, mostNotices = 8, 16
 type Register struct {
 	// Starved says that the cell is short of processor time. It is behind if most of its sessions are late as well.
 	Starved, behind bool
-	entries          map[lease.SessionID]*entry
+	entries         map[lease.SessionID]*entry
 	// order has them in the order of their IDs, as of the last Copy.
 	order []*entry
 	now   time.Duration
