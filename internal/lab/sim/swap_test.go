@@ -239,3 +239,19 @@ func TestAJointMembershipLastsOnlyAFewRoundTrips(t *testing.T) {
 		s.awaitMoment(150*time.Millisecond, "its end", func() bool { return len(s.cell.halves()) == 1 })
 	})
 }
+
+// The owner reaches the leader, but no majority of the new voters.
+func TestAnOwnerThatMostNewVotersMissWritesOrLosesItsLease(t *testing.T) {
+	for _, desired := range [][]string{{"A1", "D1", "E1"}, {"A1", "B1", "D1", "E1", "E2"}} {
+		scriptIn(t, resizable(), 1, func(s scene) {
+			owner, h := s.owner("B2", 6*time.Second)
+			waiter := s.waiter("C2")
+			s.network.split(s.region(owner.site.region), s.at("D1", "E1", "E2"))
+			s.runFor(8 * time.Second)
+			require.True(t, owner.holds(key))
+			s.addOperator(s.byName["A2"]).desire(0, desired)
+			s.writesOrIsReplaced(owner, h, waiter)
+			require.Equal(t, s.at(desired...), s.cell.voters())
+		})
+	}
+}

@@ -13,6 +13,18 @@ import (
 )
 
 func TestAWaiterIsSentALargePageOnceItsOwnerIsCutOff(t *testing.T) {
+	page := waitersFirstPage(t, 10)
+	require.Empty(t, page.GetEvents())
+	require.Greater(t, len(page.GetPadding()), 1500)
+}
+
+// A known issue: if this waiter's path dropped large packets, that would show only after its grant.
+func TestAWaiterStillGoesUncheckedIfANewCellsOwnerIsCutOffAtOnce(t *testing.T) {
+	require.NotEmpty(t, waitersFirstPage(t, 0).GetEvents())
+}
+
+// waitersFirstPage has a large record's owner say that it is stalled, after some healthy renewals.
+func waitersFirstPage(t *testing.T, healthy uint64) *kestrelv1.EventsResponse {
 	c := newCluster(t)
 	api := c.api("r0-s1", auth.Anyone)
 	acquire := func(name string) (*overrun, *kestrelv1.Grant) {
@@ -37,11 +49,9 @@ func TestAWaiterIsSentALargePageOnceItsOwnerIsCutOff(t *testing.T) {
 	for len(pages) == 0 {
 		waiter.renew(api)
 		owner.sequence++
-		_, err = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: owner.open.Session, Sequence: owner.sequence, Stalled: owner.sequence > 10})
+		_, err = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: owner.open.Session, Sequence: owner.sequence, Stalled: owner.sequence > healthy})
 		require.NoError(t, err)
 		time.Sleep(limits.RenewalPeriod)
 	}
-	page := <-pages
-	require.Empty(t, page.GetEvents())
-	require.Greater(t, len(page.GetPadding()), 1500)
+	return <-pages
 }
