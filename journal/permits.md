@@ -157,3 +157,9 @@ A trace of every touch, answer and expiry showed other causes, and no touch is p
 - Checks of heirs still pad the stream that carries their own grants, and so cost narrow standbys their leases. They need a connection of their own.
 - A stream hardly works at round trips of 2 s: it is left for another way before its answers come. Each way now gets more time than the last, which has not been measured alone.
 - Renewals are 200 ms apart whatever the TTL, and elections do not follow it. Only the trial's time does.
+- `one-slow-disk-delays-failover` took 16.7 and 19.3 s in two runs of four. The first expiry was proposed late, which points to the election.
+- On a crowded machine a stalled Go session sometimes called itself well again just as its echo's time ran out, and kept its record for over 30 s. An error at the deadline now counts as no answer.
+  Eight runs passed after that, but none met such an error, so the cause is a guess.
+- `healed-split-evicts-long-ttls` lost one or two leases in 81, 2.7 s after the heal. A cell seems to serve for 2 s into an outage, so service from before a long one no longer counts.
+
+`squeeze` passed five times in a row before those last two changes, with no eviction, and 88 to 100% of writes saved afterwards.

@@ -133,6 +133,12 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	if serving && r.serving {
 		r.served += step
 	}
+	// An outage is noticed up to 2 s late, so after a long one no earlier service counts.
+	if serving && !r.serving && now-r.servedAt >= settleTime {
+		for _, e := range r.order {
+			e.servedWhenDue = Never
+		}
+	}
 	if serving {
 		r.servedAt = now
 	}
