@@ -140,6 +140,8 @@ func (a *actor) run() (err error) {
 	if a.Log, err = record.Create(a.Dir, a.Process()); err != nil {
 		return err
 	}
+	// A guest's session may still be open as the process exits.
+	defer a.Log.Note(record.Entry{Kind: record.Kill, Detail: a.Process()})
 	if a.Client, err = a.dial(a.Addrs, nil); err != nil {
 		return err
 	}

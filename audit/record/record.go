@@ -41,7 +41,7 @@ const (
 	Change Kind = "change"
 	// Pause says that the process named in Detail was frozen from Call to Return.
 	Pause Kind = "pause"
-	// Kill says that the process named in Detail was about to be sent SIGKILL.
+	// Kill says that the process named in Detail was about to exit, or to be sent SIGKILL.
 	Kill Kind = "kill"
 	// Down says that the node of the site in Detail did not exist for some of that time.
 	Down Kind = "down"
