@@ -104,3 +104,8 @@ Regions of the present size, and more of them, would avoid the first but not the
 **On three cores this collapsed in three runs of three, and stayed so.** In one the calm and the failover were sound, and the region's return began it. Writes fell to none, and a fifth of the leases were lost in 150 s.
 Over half of the nodes' time then went to gRPC calls, and a tenth to replicas. Every client had dialled every node of its region, as a guest or to move.
 The load outranks the nodes on those cores, so whatever a late session does makes its node later.
+With ten controllers a site, the scene of `cases/overload/squeeze` did recover: it saved 25% of the writes in the squeeze and all after it, and evicted nobody.
+
+By reading, a session can cause its own eviction here. After 5 s without an answer it ends its stream of renewals, which a slow node would still have read, and is renewed nowhere until it has been opened again.
+We tried three changes together: it stays unless a neighbour is prompt, has at most three lone renewals under way, and looks for a node less often as a move drags on.
+The one run collapsed too, but shared its cores with much other work, so it shows nothing. They are not kept.
