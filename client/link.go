@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
@@ -24,6 +25,8 @@ type link struct {
 	keepAlive keepAliveStream
 	events    grpc.ServerStreamingClient[kestrelv1.EventsResponse]
 	operate   grpc.BidiStreamingClient[kestrelv1.OperateRequest, kestrelv1.OperateResponse]
+	// openHeader came with the answer that opened the session.
+	openHeader metadata.MD
 	// wake tells the sender that there are operations, or that the link is no longer current.
 	wake chan struct{}
 	// later wakes the sender for operations that it has held back.
@@ -58,7 +61,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		}
 	}()
 
-	n.control.Connect()
+	n.forRenewals().Connect()
 	data, codec := kestrelv1.NewOwnershipClient(n.data), grpc.ForceCodecV2(kestrelv1.Codec{})
 	var opened *kestrelv1.OpenSessionResponse
 	isNew, atFirst := false, n.addr == s.client.listed[0]
@@ -67,7 +70,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		if isNew = request.Site == ""; isNew && !atFirst {
 			request.OwnSite, request.OwnAddress = s.client.ownNode()
 		}
-		opened, err = data.OpenSession(ctx, request)
+		opened, err = data.OpenSession(ctx, request, grpc.Header(&l.openHeader))
 		return err
 	})
 	if err != nil {
@@ -86,7 +89,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		s.neighbours = opened.Neighbours
 	}
 	s.unlock()
-	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
+	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.forRenewals()).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err
 	}
 	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token, BriefRepeats: true}, codec); err != nil {

@@ -46,7 +46,7 @@ func (s *Session) move(from *link, moveTo []string) *link {
 func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) (confirmed uint64) {
 	ctx, cancel := context.WithTimeout(s.life, connectPatience)
 	defer cancel()
-	response, _ := kestrelv1.NewOwnershipClient(n.control).Renew(ctx, request)
+	response, _ := kestrelv1.NewOwnershipClient(n.forRenewals()).Renew(ctx, request)
 	s.mu.Lock()
 	defer s.unlock()
 	known := s.attached.Load()

@@ -116,7 +116,7 @@ func (s *Session) visit(ctx context.Context, addr string, parting bool) host {
 	if err != nil {
 		return host{}
 	}
-	attached, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.control), parting)
+	attached, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.forRenewals()), parting)
 	if err != nil {
 		return host{}
 	}
@@ -144,7 +144,7 @@ func (s *Session) openAsGuest(ctx context.Context, api kestrelv1.OwnershipClient
 func (s *Session) renewAsGuest(ctx context.Context, h host, second *neighbour) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	api, attached := kestrelv1.NewOwnershipClient(h.control), h.attached
+	api, attached := kestrelv1.NewOwnershipClient(h.forRenewals()), h.attached
 	second.host.Store(h.node)
 	stream, err := api.KeepAlive(ctx, grpc.ForceCodecV2(kestrelv1.Codec{}))
 	if err != nil {

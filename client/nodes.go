@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,6 +43,8 @@ const (
 type node struct {
 	addr          string
 	data, control *grpc.ClientConn
+	// shared says that the two have once reached different nodes.
+	shared atomic.Bool
 	// watch is that of the data connection.
 	watch   *silenceWatch
 	reports *reportPipe
@@ -70,7 +73,7 @@ func (c *Client) node(addr string) (*node, error) {
 	if err := errors.Join(dataErr, controlErr); err != nil {
 		return nil, failf(ErrInvalid, "node address %q: %v", addr, err)
 	}
-	c.nodes[addr] = &node{addr, data, control, watch, new(reportPipe)}
+	c.nodes[addr] = &node{addr: addr, data: data, control: control, watch: watch, reports: new(reportPipe)}
 	return c.nodes[addr], nil
 }
 

@@ -51,7 +51,7 @@ func share(t *testing.T, cluster *launch.Cluster, tests map[string]func(user)) {
 func TestPlainCluster(t *testing.T) {
 	t.Parallel()
 	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 1}})
-	for _, tests := range []map[string]func(user){commandTests, libraryTests, languageTests} {
+	for _, tests := range []map[string]func(user){commandTests, libraryTests, balancerTests, languageTests} {
 		share(t, cluster, tests)
 	}
 }

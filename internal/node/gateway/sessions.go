@@ -105,6 +105,7 @@ func (g *Server) allSessions() []*session {
 
 // OpenSession implements kestrelv1.OwnershipServer.
 func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSessionRequest) (*kestrelv1.OpenSessionResponse, error) {
+	g.nameNode(ctx)
 	who := newCaller(ctx, cmp.Or(request.Session, rand.Text()))
 	if err := who.MayControl(); err != nil {
 		return nil, asFailure(err)
