@@ -57,6 +57,8 @@ type Listen struct {
 	Addr     string `yaml:"addr,omitempty"`
 	PeerAddr string `yaml:"peer_addr,omitempty"`
 	HTTPAddr string `yaml:"http_addr,omitempty"`
+	// HealthAddr, if set, serves /livez and /readyz in plain HTTP to anyone.
+	HealthAddr string `yaml:"health_addr,omitempty"`
 }
 
 // Lab holds what only development clusters and drills turn on.
@@ -124,7 +126,7 @@ func (c *Config) complete(base string) error {
 	if within, err := filepath.Rel(c.DataDir, c.MarkDir); err == nil && filepath.IsLocal(within) {
 		return errors.New("mark_dir is inside data_dir: a restored disk would bring its old marks along and pass for current")
 	}
-	for _, addr := range []string{c.Listen.Addr, c.Listen.PeerAddr, c.Listen.HTTPAddr} {
+	for _, addr := range []string{c.Listen.Addr, c.Listen.PeerAddr, c.Listen.HTTPAddr, c.Listen.HealthAddr} {
 		if _, _, err := topology.SplitAddr(addr); addr != "" && err != nil {
 			return fmt.Errorf("listen: %q: %w", addr, err)
 		}

@@ -41,8 +41,8 @@ const (
 	drainTimeout = 250 * time.Millisecond
 )
 
-// ports are the two listeners for clients.
-type ports struct{ grpc, http net.Listener }
+// ports are the listeners for clients. That for health is nil unless it is configured.
+type ports struct{ grpc, http, health net.Listener }
 
 // openPorts binds the client ports, so that a taken one stops the node before it touches its data.
 func (n *Node) openPorts() (err error) {
@@ -55,6 +55,11 @@ func (n *Node) openPorts() (err error) {
 	}
 	if n.ports.http, err = n.listen(crowd, bindAddr(n.Config.Listen.HTTPAddr, n.Site.HTTPAddr)); err != nil {
 		return err
+	}
+	if addr := n.Config.Listen.HealthAddr; addr != "" {
+		if n.ports.health, err = n.listen(socket.NewCrowd(probeConnections, idleAfter), addr); err != nil {
+			return err
+		}
 	}
 	credentials := auth.Plain(auth.Anyone)
 	if n.Config.Lab.PlainClients {
@@ -108,6 +113,9 @@ func bindAddr(configured, advertised string) string {
 // serve starts accepting. It comes last, so that shutdown turns clients away first.
 func (n *Node) serve() {
 	n.transport.Start()
+	if n.ports.health != nil {
+		n.serveProbes(n.ports.health)
+	}
 	web := &http.Server{
 		ConnContext:       withPeer,
 		ConnState:         n.identifyActive,
