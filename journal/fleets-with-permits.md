@@ -6,3 +6,35 @@ One machine of 32 cores holds 1,000 sites, all on one kernel and one clock, and 
 
 1. Do machines of one core meet their target of 2.2 s, and what does 1% loss cost them? Sixty have the fleet's density.
 2. Do permits, and cells of five sites, pass at 3,000 sites: dark and cut off, with and without loss? That takes 128 machines of four cores.
+
+The machines were virtual, and joined by tunnels that run on the same cores. Their speeds differ up to twofold. Every run is listed, and each row is one run.
+The first region was dark for 20 s, and the fleet then had 30 s to recover.
+
+## Sixty machines of one core
+
+180 sites, 117,000 records and 5,940 writes a second, at `c7d37d37`. [Six more runs](cheap-loss.md) had loss.
+
+| Sites a cell | Verdict | Values delivered p99, s | Write gap p50 / p99 / longest, s | Stall p99, s | Doubts | Nodes' cores |
+|---|---|---|---|---|---|---|
+| 20 | Passed | 1.87 | 2.93 / 3.20 / 5.42 | 0.29 | 100 | 5.2 |
+| 5 | Passed | 2.14 | 2.09 / 2.33 / 3.05 | 0.35 | 144 | 6.6 |
+
+Neither meets 2.2 s. With large cells the first writes take 1.2 s, while the busiest machine uses 0.84 of its core.
+
+## 128 machines of four cores
+
+3,000 sites, 2 million records and 100,000 writes a second. The runs are in their order, on the same machines.
+
+| Build | Sites a cell | Verdict | Values delivered p99, s | Write gap p50 / p99, s | Calm write p50 / p99, ms | Doubts | Nodes' cores |
+|---|---|---|---|---|---|---|---|
+| `c2d96f4f` | 20 | Passed | 3.49 | 2.69 / **4.99** | 153 / 344 | 4,230 | 107 |
+| `c2d96f4f` | 5 | **Failed** | Never | 3.61 / never | 203 / 651 | 1.9 million | 152 |
+| 0.5.0 | 20 | Passed | 2.15 | 2.41 / 3.68 | 106 / 191 | 13,801 | 100 |
+
+**Here the new build is slower than 0.5.0, and no cheaper.** Its beat adds 47 ms to a write, and what that saves is spent elsewhere: renewals alone are 109,000 messages a second.
+In the burst, the nodes of one heir region used 17 core-seconds beyond the calm's, where 0.5.0's used 6.5. We have not traced either.
+
+**Small cells must not be the default.** They filled the heirs' machines, to 3.8 of four cores. There were 8,750 false failovers, 8,238 grants after 15 s, and 2,930 records that no heir wrote
+while the region was dark. One election took 15.7 s, and leaders gave way for slowness 315 times. No write was lost and no fence repeated.
+
+Cuts and loss were not tried at this size, since the plain run had failed.

@@ -45,3 +45,6 @@ Ten scattered controllers with 6,593 records in one process took 1.28 s on the s
 
 About 90 cases kill a controller to stand for a dead machine, and most are about what happens while its TTL runs. With the proof they would have passed without reaching their bugs.
 So `cases/run.py` turns presence off, and they test what they did before. `TestAnOperatorSeesWhatHappened` pauses its controllers in place of killing them, for the same reason.
+
+The audit demanded that no lease is seen to be over before its last deadline. That now holds only until the actor exits or is killed. Every sampled belief is judged as before.
+The benchmark of handoffs killed `hold` and then used its fence, so it was the first program that the change broke.
