@@ -49,5 +49,9 @@ So the time goes into the burst. We did not run the 320 nodes again, nor switch 
 - A leader's slow, narrow or lossy link holds its cell's writes up for 3 to 5 s, which misses the 3 s. Its word that it gives way crosses that link too.
   Followers could decide by themselves, which by arithmetic gains 1.3 s. A link that keeps commits under 0.5 s deposes nobody.
 - In one run of `memory-cap`, on two cores and a busy disk, no node was killed. But a restarted voter copied 300 MB in 73 s while 5 MB a second were written, began again, and was not ready after 3 minutes.
-- An election whose majority needs a disk with syncs of 2.5 s is sometimes slow: `failover/one-slow-disk-delays-failover` passed two runs of four. With two syncs allowed for every attempt
-  it passed four of four, but `TestOnSlowDisksABenchPutsOffNoFailover` failed. With one sync from the second attempt on it passed three of five. Neither is in.
+
+## An election that needs a slow disk
+
+`failover/one-slow-disk-delays-failover` passed two runs of four: each new term queued another sync of 2.5 s at the voter that the majority needed.
+Allowing two syncs for every attempt passed four of four, but also put off the second candidate's turn, and `TestOnSlowDisksABenchPutsOffNoFailover` failed.
+One sync from the second attempt on passed three of five. Now nobody stands within two such syncs of a term's start. That passed six of six.
