@@ -33,6 +33,9 @@ Punctual timers do not show that a follower could lead. On 160 nodes that filled
 A fair scheduler gives a follower its 2% on time, and denies a leader its 6%. So a voter has no time to spare while its machine is over 90% busy.
 Followers that lagged offered themselves too, we think because a paced log leaves them little to do. With both barred, and the write beat, the same drill had no such hand-over.
 
+At first a leader took such a voter's offer only if its own round trips were long. With busy loops on every core, `failover/narrow-leader-stops-cell` then failed three runs of three.
+It now declines only while it is strained itself, and passed three of three.
+
 ## The gap on a full machine
 
 We had blamed the ramps for a gap of 7 s. First writes pass them. Half of that drill, 160 nodes on four cores, one run each, at p99:

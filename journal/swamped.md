@@ -24,6 +24,21 @@ The price: while voters are swamped, an owner that renews and cannot write is no
 During the squeeze 2 to 12% is saved, against a target of 25%. The load and the router take 40% of what is left, and plain nodes nearly all the rest.
 With a fifth taken, 89% was saved with the write beat, and 51% before it, one run each.
 
+## It is not cured
+
+With all four steps, `squeeze` saved 100, 100, 100, **20 and 17%** afterwards in five runs in a row, with no eviction.
+
+The reference drill on a quiet machine, in turn, stopped after 105 s. Only one run reached its verdict, so these are records inherited beyond the 130,000 that were due.
+
+| Build | Wrongly moved | Heirs had written all after |
+|---|---|---|
+| `c0820b05`, without these rules | Spoilt; 5,191; 984 | -; 3.5 s; 3.6 s |
+| `ea83d3ed` | 9,100; 7,150; 0 | 10.6 s; 4.0 s; 4.0 s |
+
+Of the 7,150, 5,850 moved during the failover and not after the return. A visit is what keeps a silent node's session, and refusing guests may have cost those.
+So a node now refuses them only while it stalls for over half a default TTL. The reference has not been run with that. The 10.6 s was not traced: the host withheld some time,
+and a cell that does not count as serving could also cause it.
+
 ## What failed
 
 Leaders took a niceness of -8 on a crowded machine. They got twice the time, and followers less. Three runs gave 0, 0, 1, 1; then 1, 4, 31, 77; then 12, 55, 36.

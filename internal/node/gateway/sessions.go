@@ -123,8 +123,10 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
 	}
-	if request.Guest && !request.Parting && threads.Strain().Swamped() {
-		// It would be confirmed no sooner here, and its cells and sponsors would cost new connections.
+	strain := threads.Strain()
+	tooLate := strain.Swamped() && strain.Longest > limits.DefaultTTL/2
+	if request.Guest && !request.Parting && tooLate {
+		// It would not be confirmed in time here either, and its cells and sponsors would cost new connections.
 		return nil, failf(kestrelv1.Failure_REFUSED, "the node is too short of CPU to take a guest")
 	}
 	if err := g.checkUnverified(who, len(request.Cursors)); err != nil {
