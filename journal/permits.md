@@ -161,5 +161,6 @@ A trace of every touch, answer and expiry showed other causes, and no touch is p
 - On a crowded machine a stalled Go session sometimes called itself well again just as its echo's time ran out, and kept its record for over 30 s. An error at the deadline now counts as no answer.
   Eight runs passed after that, but none met such an error, so the cause is a guess.
 - `healed-split-evicts-long-ttls` lost one or two leases in 81, 2.7 s after the heal. A cell seems to serve for 2 s into an outage, so service from before a long one no longer counts.
+  It still failed two runs of seven. Now no time counts while every session is late, and five runs of five pass.
 
 `squeeze` passed five times in a row before those last two changes, with no eviction, and 88 to 100% of writes saved afterwards.

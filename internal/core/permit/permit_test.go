@@ -142,6 +142,7 @@ func TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate(t *testing.T) {
 	require.Less(t, endsAt(false, 8), 11*time.Second)
 	require.Less(t, endsAt(true, 5), 11*time.Second)
 	require.Greater(t, endsAt(true, 8), 18*time.Second)
+	require.Greater(t, endsAt(false, 10), time.Minute, "or any cell, if all are")
 }
 
 type roster []string

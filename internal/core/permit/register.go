@@ -433,7 +433,7 @@ func (e *entry) missedSince(now time.Duration) time.Duration {
 // judged 3 s before its end. A touch that has come by then is ahead of the expiry in the log, and voids it.
 func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next time.Duration) {
 	next = Never
-	r.behind = r.Starved && r.mostAreLate()
+	r.judgeSelf()
 	early := min(max(commitTime-touchEvery, limits.MostHold), LongestHold)
 	for _, e := range r.order {
 		if r.now >= e.dueAt {
@@ -450,8 +450,9 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 	return verdicts, next
 }
 
-// mostAreLate leaves out the sessions that their sponsors miss. Then the fault is likely the cell's, and no heir would do better.
-func (r *Register) mostAreLate() bool {
+// judgeSelf counts the late sessions that their sponsors do not miss. If they are many, the fault is likely the cell's.
+// If none is in time there is no heir either, and service counts anew, for about a minute.
+func (r *Register) judgeSelf() {
 	late, timely := 0, 0
 	for _, e := range r.order {
 		switch {
@@ -462,7 +463,16 @@ func (r *Register) mostAreLate() bool {
 			timely++
 		}
 	}
-	return late > max(timely, leastCrowd)
+	r.behind = r.Starved && late > max(timely, leastCrowd)
+	if timely > 0 || late <= leastCrowd {
+		return
+	}
+	r.servingSince = r.now
+	for _, e := range r.order {
+		if r.now-e.dueAt < 6*permitTime {
+			e.servedWhenDue = Never
+		}
+	}
 }
 
 // hadItsChance reports whether the cell has served for long enough to blame the session for its silence. A node that
