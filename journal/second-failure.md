@@ -39,3 +39,16 @@ We could drop the voter with the new leader's first entry, and have a window of 
 
 A reboot in the first 5.5 s, or a power cut of all while a region stays down, needs knowledge that only an operator has: that the disk is the one the machine went down with. Status says so and names the sites,
 and `kestrel admin vouch SITE` lets their replicas vote as if they had proof. Nothing is discarded. By hand, four sites took about 11 s from the command to a working cell.
+
+## Dropping the voter sooner
+
+A change of voters no longer holds up liveness, so the leader now drops one after 2.4 s. The same simulation, of 15 reboots each:
+
+| Reboot, after the region went dark | Dropped after 4 s | **2.4 s** | 2 s |
+|---|---|---|---|
+| 2 s | 15 | 15 | 15 |
+| 2.5 s | 15 | 10 | 6 |
+| 3 and 3.5 s | 15 | 0 | 0 |
+| 4 s; 4.5 s | 13; 1 | 0 | 0 |
+
+Each change forces a checkpoint, which at 2 s would fall into the burst of small machines. Among heirs that are equally near, those at the three remaining voters' sites now inherit last, so the burst is less likely to bring such a machine down.

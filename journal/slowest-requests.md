@@ -1,0 +1,41 @@
+# The slowest requests of a failover
+
+We logged every message of 60 nodes and read the merged logs. All runs had five cores of a crowded machine, and each figure is one run.
+
+    kestrel drill site-dies --regions 3 --sites 20 --records 39000 --writes 2000 --sites-per-cell 20
+
+## Other records stall for over a second when a leader's process dies
+
+| Cause | Change |
+|---|---|
+| Voters that had been refused a connection still heeded the leader for 0.4 s, and then needed a pre-vote | They heed it no more, and the first stands after two round trips. The election ends at 0.32 to 0.39 s, not 0.69 to 0.74 |
+| A node asked who leads only once its frames were late, which after any slowness took 0.8 s | A refused connection makes it ask at once |
+| A candidate named the old leader under the new term. A node that believed it saw no news in the winner, and waited 1.5 s | A candidate names nobody |
+| The neighbour's connections to far voters were cold, and the backlog took several round trips | It pads them once with 384 KiB |
+
+Together they took the stall from 1.18 s at p99 and 1.60 at most to 0.61 and 0.76. The first two alone gave 0.77 to 0.89 and 1.4, with a change that we took back: sending writes along with the new leader's first probes.
+Each probe repeats those before it, and 0.5 MB on a cold connection cost 0.4 s.
+
+What remains is the election, the probe and the commit. A machine that falls silent refuses nothing, so its cell still waits 1.1 s, which is the price of riding out a blip.
+
+## Heirs wait at a dead replica
+
+A subscription is silent until there is news, so its node learned of the replica's death only from a late grant. With permits that news comes every 3 s, and the gap was 3.47 s in one run. A handoff took 3.3 s for the same reason.
+
+Treating every end of a connection as a break covers only crashes, and makes idle ones dial again. Now the leader tells the sites near a voter, once, when that has been silent for 1.1 s or has started again.
+They leave it, or renew there. The next run took 2.21 s: some heirs passed over the near voter, which they had last asked at the founding and still took for unfit, and got their values over a cold far connection.
+They now ask such a voter again, and return to it as soon as it is fit.
+
+## One record, and one handoff, take five seconds
+
+    kestrel drill region-dark --regions 5 --sites 20,8 --records 8000 --writes 400 --handoffs 60 --calm 12s --fault-for 8s
+
+The longest gap was 4.68 s and the longest handoff 4.85. Five sessions of the dark region expired at 3.4 to 4.3 s in far cells, and at 1.4 s elsewhere. They seem to have been handed records there just before, under a first [permit](permits.md) with no supports.
+That is the cause with permits; we did not trace the like tail of the relays. A handoff to a controller whose region is just returning took 2 to 3.7 s in the same run, and nothing here changes that.
+
+## Writes resume seven seconds after a power cut
+
+Starting 60 nodes on five cores, their handshakes and the recovery election take 3 s. The start leaves nodes starved, so they wait 2 s longer before they ask anything again. The winner announced itself before
+it was seated, and turned down the frames that this brought: one node's next try came 2.4 s later. The winner now announces itself again when it is seated.
+
+Before, the stall at p99 less the 5 s without power was 5.9 and 6.6 s with twelve cells. With three cells it was 3.8 s before and 3.7 after, so that pair shows no gain.
