@@ -24,7 +24,7 @@ A subscription is silent until there is news, so its node learned of the replica
 
 Treating every end of a connection as a break covers only crashes, and makes idle ones dial again. Now the leader tells the sites near a voter, once, when that has been silent for 1.1 s or has started again.
 They leave it, or renew there. The next run took 2.21 s: some heirs passed over the near voter, which they had last asked at the founding and still took for unfit, and got their values over a cold far connection.
-They now ask such a voter again, and return to it as soon as it is fit.
+They now ask such a voter again, and return to it as soon as it is fit. With cells of five the longest gap was then 1.84 s, and the stall 0.32 s at p99.
 
 ## One record, and one handoff, take five seconds
 
@@ -32,6 +32,7 @@ They now ask such a voter again, and return to it as soon as it is fit.
 
 The longest gap was 4.68 s and the longest handoff 4.85. Five sessions of the dark region expired at 3.4 to 4.3 s in far cells, and at 1.4 s elsewhere. They seem to have been handed records there just before, under a first [permit](permits.md) with no supports.
 That is the cause with permits; we did not trace the like tail of the relays. A handoff to a controller whose region is just returning took 2 to 3.7 s in the same run, and nothing here changes that.
+With the first permits mended, the longest gap was 1.89 s. **The longest handoff was still 4.86 s.**
 
 ## Writes resume seven seconds after a power cut
 
@@ -39,3 +40,4 @@ Starting 60 nodes on five cores, their handshakes and the recovery election take
 it was seated, and turned down the frames that this brought: one node's next try came 2.4 s later. The winner now announces itself again when it is seated.
 
 Before, the stall at p99 less the 5 s without power was 5.9 and 6.6 s with twelve cells. With three cells it was 3.8 s before and 3.7 after, so that pair shows no gain.
+With twelve it was 5.2 s afterwards. Most of the wait is therefore still there.

@@ -52,6 +52,17 @@ So the chain looks best, now that the neighbour has sent most values before the 
 
 `squeeze` with cells of five saved 20% of the writes in the squeeze and all afterwards, with no eviction, in one run. On 60 one-core machines, before the changes above, they gave 2.33 s at p99 against 3.20, for 6.6 cores against 5.2.
 
+The reference has not been run with them, so **the default stays 20**, and misses both targets. The change is kept beside the other experiments. The last runs, with cells of five and the mended permits:
+
+| | Write gap p99, s | Stall p99, s |
+|---|---|---|
+| 15% of a core | 2.06, 2.23 | 0.29, 0.30 |
+| The same with `--voter-spread 1-2-2` | 2.19 | 0.28 |
+| 100 Mbit/s | 3.04 | 0.38 |
+| The same with the chain, on a slightly earlier build | 2.58 | 0.47 |
+
+1-2-2 is again [as fast](voter-spread.md), and keeps a voter to spare in the burst. It is not the default: as many cells lose their slack with a region, only other ones, and each death of a leader's site moves the lead abroad.
+
 ## Not built
 
 | Idea | Why |
