@@ -15,6 +15,9 @@ In the first run of each, no other site lost a lease, failed a call or was in do
 Those runs had the first two rules below. They also timed inherited records, whose homes may be in another region; the drills no longer do.
 `late-answers` adds 400 ms to every round trip between regions. The nodes then sent 0.77 times the calm's messages, in one run.
 
+Later runs had a lighter load and 3 s to measure, two at a time on two cores. Four drills stayed within 2.01 in every role, and `late-answers` sent 1.07 times the calm's.
+A last pair reached 2.9 and 4.0 for a starved or stuttering leader, and 3.2 for other roles. We did not trace that.
+
 ## The rule: only a voter that could do no better waits
 
 A leader that said it was starved got 4 s more from everyone, so one with 0.3% of a core could stop its cell for 12 to 18 s.
