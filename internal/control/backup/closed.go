@@ -202,7 +202,7 @@ func (k *Keeper) openEmpty(ctx context.Context, name string, h holder, floor uin
 	page := &wire.ExportPage{Source: givenUp, Fence: floor, Revision: floor}
 	state, err := k.step(ctx, h.cell, &wire.MoveStep{Step: wire.MoveStep_RESTORE, Home: name, Epoch: h.epoch + 1, Page: page})
 	if err == nil {
-		page = &wire.ExportPage{Source: givenUp, Restore: true}
+		page = &wire.ExportPage{Source: givenUp, Restore: true, Hosts: withNameless(nil)}
 		_, err = k.step(ctx, h.cell, &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: name, Epoch: state.Epoch, Page: page})
 	}
 	return err

@@ -96,6 +96,9 @@ func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePage
 			return nil, invalidf("the hosts of home %s cannot be read: %v", home.Name, err)
 		}
 	}
+	if page.Next == "" {
+		page.Hosts = withNameless(page.Hosts)
+	}
 	for _, r := range request.Page.Records {
 		page.Fence = max(page.Fence, r.Fence)
 		page.Records = append(page.Records, &wire.SavedRecord{

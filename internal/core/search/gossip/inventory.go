@@ -27,7 +27,8 @@ func HashID(id string) uint64 {
 	return hash.Sum64()
 }
 
-// Nameless is a lost host that stands for any whose names have been lost. It never returns, so only an operator removes it.
+// Nameless is a lost host that stands for any whose names have been lost. It never returns, so only an operator removes it,
+// or a node that still has the names.
 var Nameless = HashID("")
 
 // Errand is a call to the cells. It has an amendment or a query. Unless it finds hosts, it must end in [Node.Done] or [Node.Failed].
@@ -252,6 +253,7 @@ func (n *Node) onAmended(l *list, sent []*hostwire.Listing, revision uint64) {
 func (n *Node) onOwnList(answer *hostwire.HostList) {
 	s := &n.site
 	v, own, hosts := &s.inventory, s.inventory.own, s.awaited()
+	knowsAll := own.listed != nil && hosts[Nameless] == nil
 	own.revision, own.listed = answer.Revision, map[uint64]*hostwire.Listing{}
 	for _, listing := range answer.Listings {
 		if listing.Struck {
@@ -262,7 +264,7 @@ func (n *Node) onOwnList(answer *hostwire.HostList) {
 		if change := own.pending[listing.Host]; change.GetStruck() && v.outbox.overtaken(change, listing) {
 			v.withdraw(own, listing.Host)
 		}
-		if hosts[listing.Host] == nil && own.pending[listing.Host] == nil {
+		if hosts[listing.Host] == nil && own.pending[listing.Host] == nil && (listing.Host != Nameless || !knowsAll) {
 			s.await(listing)
 		}
 	}
@@ -272,6 +274,11 @@ func (n *Node) onOwnList(answer *hostwire.HostList) {
 		if s.awaits(h) && own.listed[h.hash] == nil && own.pending[h.hash] == nil {
 			s.enrol(h)
 		}
+	}
+	// A backup lists a, the site adds b, and a restore leaves a and Nameless. Only the site adds hosts, so a node
+	// that had read the list before has just put b back. One that has restarted cannot, and awaits Nameless.
+	if knowsAll && own.pending[Nameless] == nil {
+		v.unlist(Nameless, Order{})
 	}
 }
 

@@ -132,6 +132,25 @@ func TestOnlyAStrikeEndsTheWaitForAHost(t *testing.T) {
 	n.awaits(t, "lost in a restore")
 }
 
+func TestOnlyANodeThatKnewItsListBeforeARestoreCanMendIt(t *testing.T) {
+	first := newLone()
+	first.tell(t, "since the backup")
+	first.commit(t)
+	n := restarted(first.Outbox())
+	for revision := range uint64(2) {
+		n.read(t, 2+revision, listed("", 2, Order{}))
+		n.awaits(t, "")
+	}
+	require.NoError(t, n.ForgetSilent(n.now))
+	n.awaits(t)
+
+	first.read(t, 2, listed("", 2, Order{}))
+	mend := first.commit(t)
+	require.Equal(t, []uint64{Nameless}, mend.Remove)
+	require.Equal(t, "since the backup", mend.Enrol[0].Id)
+	first.awaits(t, "since the backup")
+}
+
 func TestAHostsReturnOutlastsACrashAndAStrikeOfItsEarlierStay(t *testing.T) {
 	for _, order := range []Order{{}, {7, 2}} {
 		first := newLone()
