@@ -23,19 +23,25 @@ const (
 
 // Place finds a host that matches a query and has enough left, and does [Session.Reserve] there. With an order it
 // chooses among the best 32 unless [Query.AmongBest] is set, so that rivals seldom meet. It fails with [ErrHeld] if no
-// matching host has room, and with [ErrRefused] if it found none in an incomplete answer.
+// matching host has room, and with [ErrRefused] if it found none in an incomplete answer. It passes over a host whose
+// home is unknown or refuses, and returns that error only if no other host takes the work.
 func (s *Session) Place(ctx context.Context, q Query, amounts map[string]int64, value []byte) (Host, *Lease, error) {
 	q, err := q.withRoom(amounts)
-	if err != nil {
+	if err = cmp.Or(err, s.checkReserving(amounts)); err != nil {
 		return Host{}, nil, err
 	}
+	var refusal error
 	for round := 1; ; round++ {
 		answer, err := s.client.Search(ctx, q)
 		if err != nil {
 			return Host{}, nil, err
 		}
 		for _, host := range answer.Hosts {
-			if lease, err := s.Reserve(ctx, host, amounts, value); !errors.Is(err, ErrHeld) {
+			switch lease, err := s.Reserve(ctx, host, amounts, value); {
+			case errors.Is(err, ErrHeld):
+			case ctx.Err() == nil && mayDifferByHost(err):
+				refusal = err
+			default:
 				return host, lease, err
 			}
 		}
@@ -43,9 +49,13 @@ func (s *Session) Place(ctx context.Context, q Query, amounts map[string]int64, 
 			return Host{}, nil, failf(ErrRefused, "no host with room was found, but %s could not be searched whole", answer.Missing[0].Name())
 		}
 		if len(answer.Hosts) == 0 || round == placeRounds || !sleep.For(ctx, ReportInterval) {
-			return Host{}, nil, failf(ErrHeld, "no matching host has room")
+			return Host{}, nil, cmp.Or(refusal, failf(ErrHeld, "no matching host has room"))
 		}
 	}
+}
+
+func mayDifferByHost(err error) bool {
+	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrRefused) && !errors.Is(err, ErrClosed)
 }
 
 func (q Query) withRoom(amounts map[string]int64) (Query, error) {

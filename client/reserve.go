@@ -21,19 +21,13 @@ const sweptAtOnce = 16
 // the part back. The session must have no pool.
 func (s *Session) Reserve(ctx context.Context, host Host, amounts map[string]int64, value []byte) (*Lease, error) {
 	home, _ := host.Label(reservation.HomeLabel)
-	switch {
-	case home == "" || strings.Contains(home, "/"):
+	if home == "" || strings.Contains(home, "/") {
 		return nil, failf(ErrInvalid, "host %q has no label %s that names the home of its reservations", host.ID, reservation.HomeLabel)
-	case s.controller.Pool != "" || !reservation.Held(s.controller.Name+"@", ""):
-		// An heir could inherit a reservation that had yet to be checked.
-		return nil, failf(ErrInvalid, "a session that reserves can have no pool, nor the name %s", reservation.Sweeper)
-	case len(amounts) == 0:
-		return nil, failf(ErrInvalid, "a reservation needs at least one amount")
 	}
-	for name, amount := range amounts {
-		if amount < 1 || amount > reservation.MaxAmount {
-			return nil, failf(ErrInvalid, "the amount of %s is %d: it must be from 1 to 2^53", name, amount)
-		}
+	if err := s.checkReserving(amounts); err != nil {
+		return nil, err
+	}
+	for name := range amounts {
 		if _, ok := host.Attr(name + reservation.CapacitySuffix); !ok {
 			return nil, failf(ErrInvalid, "host %q reports no %s%s", host.ID, name, reservation.CapacitySuffix)
 		}
@@ -58,6 +52,23 @@ func (s *Session) Reserve(ctx context.Context, host Host, amounts map[string]int
 		_ = lease.Release(ctx)
 	}
 	return nil, err
+}
+
+// checkReserving refuses what no host could take.
+func (s *Session) checkReserving(amounts map[string]int64) error {
+	switch {
+	case s.controller.Pool != "" || !reservation.Held(s.controller.Name+"@", ""):
+		// An heir could inherit a reservation that had yet to be checked.
+		return failf(ErrInvalid, "a session that reserves can have no pool, nor the name %s", reservation.Sweeper)
+	case len(amounts) == 0:
+		return failf(ErrInvalid, "a reservation needs at least one amount")
+	}
+	for name, amount := range amounts {
+		if amount < 1 || amount > reservation.MaxAmount {
+			return failf(ErrInvalid, "the amount of %s is %d: it must be from 1 to 2^53", name, amount)
+		}
+	}
+	return nil
 }
 
 func checkFit(host Host, wanted, reserved reservation.Amounts) error {

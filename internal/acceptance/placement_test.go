@@ -50,6 +50,20 @@ var placementTests = map[string]func(user){
 			u.kestrel(2, append([]any{"search"}, bad...)...).exits(2)
 		}
 	},
+	"a-host-with-an-unknown-home-is-not-offered": func(u user) {
+		bays := map[string]float64{"bays_capacity": 4}
+		u.keepReporting(2,
+			client.HostReport{ID: "bay-odd", Attrs: bays, Labels: map[string]string{"reserve_in": "misspelt"}},
+			client.HostReport{ID: "bay-sound", Attrs: bays, Labels: map[string]string{"reserve_in": u.Sites[1].Name}})
+		c := u.dial(0)
+		u.found(c, client.Query{Where: "exists bays_capacity"}, 2)
+		session, err := c.Open(u.Context(), client.Controller{Name: "placer"})
+		require.NoError(u, err)
+		host, _, err := session.Place(u.Context(), client.Query{}, map[string]int64{"bays": 1}, nil)
+		require.NoError(u, err)
+		require.Equal(u, "bay-sound", host.ID)
+		require.Equal(u, "bay-sound", u.found(c, client.Query{Where: "exists bays_left"}, 1).Hosts[0].ID)
+	},
 	"rivals-share-a-host-and-never-overbook-it": func(u user) {
 		home, where := u.Sites[2].Name, `id = "rack/7"`
 		u.keepReporting(2, client.HostReport{ID: "rack/7", Attrs: map[string]float64{"cores_capacity": 10}, Labels: map[string]string{"reserve_in": home}})

@@ -34,10 +34,12 @@ type ledger struct {
 	reserved Reserved
 	asked    time.Time
 	reading  bool
+	// unreadable says that every read so far has failed.
+	unreadable bool
 }
 
 // reserved returns what is known of a home, and has it read again if that is due.
-func (s *Service) reserved(home string) Reserved {
+func (s *Service) reserved(home string) (reserved Reserved, unreadable bool) {
 	all, now := &s.ledgers, time.Now()
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -49,7 +51,7 @@ func (s *Service) reserved(home string) Reserved {
 			}
 		}
 		if len(all.homes) == maxLedgers || s.ReadReserved == nil {
-			return nil
+			return nil, false
 		}
 		l = &ledger{}
 		all.homes[home] = l
@@ -58,7 +60,7 @@ func (s *Service) reserved(home string) Reserved {
 		l.reading, l.asked = true, now
 		go s.readLedger(home, l)
 	}
-	return l.reserved
+	return l.reserved, l.unreadable
 }
 
 func (s *Service) readLedger(home string, l *ledger) {
@@ -71,6 +73,7 @@ func (s *Service) readLedger(home string, l *ledger) {
 	if err == nil {
 		l.reserved = reserved
 	}
+	l.unreadable = err != nil && l.reserved == nil
 }
 
 // addLeft gives each host that can be reserved an attribute for what is left of each of its capacities.
@@ -87,7 +90,11 @@ func (s *Service) addLeft(reports []gossip.Report) error {
 		if home == "" || strings.Contains(home, "/") {
 			return errors.New(reservation.HomeLabel + " must be a label that names a home")
 		}
-		reserved, attrs := s.reserved(home)[reservation.HostPrefix(home, row.ID)], row.Attrs()
+		all, unreadable := s.reserved(home)
+		if unreadable {
+			continue
+		}
+		reserved, attrs := all[reservation.HostPrefix(home, row.ID)], row.Attrs()
 		for field := range row.Fields {
 			entry := field.Word.Value()
 			if name, ok := strings.CutSuffix(entry.Name, reservation.CapacitySuffix); ok && !entry.IsLabel {
