@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,10 +23,21 @@ func Forget(dataDir string, cells []string) (forgotten []string, err error) {
 			continue
 		}
 		dir := h.replicaDir(id)
-		if err := errors.Join(os.Rename(dir, dir+forgottenSuffix), durable.Sync(filepath.Dir(dir))); err != nil {
+		if err := errors.Join(os.Rename(dir, forgottenName(dir)), durable.Sync(filepath.Dir(dir))); err != nil {
 			return forgotten, err
 		}
 		forgotten = append(forgotten, id.String())
 	}
 	return forgotten, err
+}
+
+// forgottenName is the first of DIR.retired, DIR.2.retired and so on that is free. Any of them may hold the only copy of a write.
+func forgottenName(dir string) string {
+	name := dir + forgottenSuffix
+	for serial := 2; ; serial++ {
+		if _, err := os.Lstat(name); err != nil {
+			return name
+		}
+		name = fmt.Sprintf("%s.%d%s", dir, serial, forgottenSuffix)
+	}
 }
