@@ -7,3 +7,4 @@
 - **Rejected on paper:** flagging even such a node, which would count a silent host that does not exist. Sparing restores into a new cluster, or from a salvage: their lists can lack hosts just as well.
 - **Cost:** after a restore into a new cluster, even a planned one, every site needs `kestrel report --forget-silent`. No command does that for a whole fleet yet.
 - **Test:** the case, `TestOnlyANodeThatKnewItsListBeforeARestoreCanMendIt` and `TestARestoredListKeepsItsHostsAndHasOneNameless`.
+- **A changed case:** with the fix, `search/inventory-outlives-its-cell` got no verdict. Other voters lose their lists and restart too, so they rightly stayed flagged. It now forgets at those as soon as they are filled, so that their flags cannot pass for the judged site's. Its checks are the same, and with `AT_VOTER=1` it still fails without the fix.
