@@ -86,9 +86,9 @@ func (s *session) arrive(now time.Duration, sequence uint64, guest bool) {
 	s.guest = guest
 }
 
-// holdsOnlyIn reports whether some cells have all the session's leases.
-func (s *session) holdsOnlyIn(cells []group.ID) bool {
-	elsewhere := func(l *link) bool { return l.holds && !slices.Contains(cells, l.cell.id) }
+// attachedOnlyIn reports whether the session has no cells but these. A guest's node is not told which of them have its leases.
+func (s *session) attachedOnlyIn(cells []group.ID) bool {
+	elsewhere := func(l *link) bool { return !slices.Contains(cells, l.cell.id) }
 	return len(cells) > 0 && !slices.ContainsFunc(s.links, elsewhere)
 }
 
