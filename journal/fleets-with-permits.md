@@ -38,3 +38,8 @@ In the burst, the nodes of one heir region used 17 core-seconds beyond the calm'
 while the region was dark. One election took 15.7 s, and leaders gave way for slowness 315 times. No write was lost and no fence repeated.
 
 Cuts and loss were not tried at this size, since the plain run had failed.
+
+## Where does the time go at 3,000 sites?
+
+On one machine the calm is 30% cheaper than 0.5.0's, and the gap no longer. Only the 128 machines show the opposite, so only they can say why.
+We ask with a profile of every machine, kernel included, in one run of each build.
