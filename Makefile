@@ -52,9 +52,10 @@ AUDIT_0.3.0 = -seed 8 -rounds 4 $(SMALL) -large 20 $(call FROM,0.3.0,0.3.0)
 AUDIT_moves := -seed 36 -rounds 8 $(SMALL) $(EVERYONE) -guests -overlap 3 -faults drain,pause,kill,controller -beside move-home
 AUDIT_links := -seed 600 -rounds 6 $(SMALL) -overlap 1 -bulk 4 -large 20 -faults leader-link,follower-link,region-link
 AUDIT_patience := -seed 701 -rounds 5 $(SMALL) -varied -lasting -overlap 1 -faults deaf-pair -beside stutter
+AUDIT_tenants := -seed 50 -rounds 6 $(SMALL) -whole -quotas -overlap 3 -faults kill,reboot,empty-disk,region,dark-region,controller,drain-site -beside move-home
 AUDIT_languages = -seed 40 -rounds 3 $(SMALL) $(MEMBERS) -lasting -overlap 1 -faults dark-region -beside jvm-pause,sidecar-kill
 AUDIT_sidecars = -seed 41 -rounds 8 $(SMALL) $(MEMBERS) -overlap 3 -faults controller,pause,kill,dark-region,move-home -beside member,sidecar
-SHORT := languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience
+SHORT := languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience tenants
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home

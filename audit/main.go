@@ -60,6 +60,7 @@ func run() error {
 	flag.StringVar(&options.From, "from", "", "the kestrel command of an earlier release: start on it, and upgrade under load")
 	flag.StringVar(&options.OldActor, "old-actor", "", "the audit program of an earlier release: its actors, with its client library, replace half of these")
 	flag.BoolVar(&options.Whole, "whole", false, "also create records with values, ask for bundles, use a key space and drain to a successor")
+	flag.BoolVar(&options.Quotas, "quotas", false, "add a tenant that presses against its quota, and put the records that fail over above theirs")
 	flag.BoolVar(&options.Varied, "varied", false, "give some actors every node's address, and some a TTL of 4 or 10 s")
 	flag.DurationVar(&options.TTL, "ttl", 0, "every actor's TTL, in place of the default or a -varied one")
 	flag.StringVar(&options.Python, "python", "", "the `folder` of the Python client: each region gets a controller that uses it")
@@ -76,8 +77,8 @@ func run() error {
 	flag.BoolVar(&options.Crowd, "crowd", false, "put the -bulk in one cell, and start the faults once its homes move by themselves")
 	flag.Parse()
 	options.Limits.MemoryBytes = *megabytes * 1_000_000
-	if options.Whole && options.OldActor != "" {
-		return errors.New("an -old-actor would not keep to the rules of -whole")
+	if (options.Whole || options.Quotas) && options.OldActor != "" {
+		return errors.New("an -old-actor would not keep to the rules of -whole or -quotas")
 	}
 	if options.Java != "" && options.Python == "" {
 		return errors.New("-java needs -python")

@@ -141,6 +141,8 @@ func (w *waiter) triesAgain(err error) bool {
 	case w.create != nil && w.uncertain:
 		// An heir may have deleted what this request created, and another would bring that back.
 		return false
+	case errors.Is(err, ErrOverQuota):
+		return false
 	case errors.Is(err, ErrUnknown), errors.Is(err, errRestart), errors.Is(err, errNoSession), errors.Is(err, errAskAgain):
 		return true
 	}

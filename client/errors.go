@@ -36,6 +36,8 @@ var (
 	ErrExists = fmt.Errorf("%w: exists", ErrRefused)
 	// ErrDenied says that the client's certificate does not allow the request.
 	ErrDenied = fmt.Errorf("%w: permission denied", ErrRefused)
+	// ErrOverQuota says that a new record, or a larger value, would pass an operator's quota.
+	ErrOverQuota = fmt.Errorf("%w: over quota", ErrRefused)
 	// ErrCompacted says that a watch starts before the oldest change that the cell has kept.
 	ErrCompacted = fmt.Errorf("%w: compacted", ErrRefused)
 	// ErrClosed says that the client or the session has been closed.
@@ -84,6 +86,8 @@ var failureKinds = map[kestrelv1.Failure_Reason]error{
 func failureError(failure *kestrelv1.Failure) error {
 	kind := failureKinds[failure.Reason]
 	switch {
+	case failure.OverQuota:
+		kind = ErrOverQuota
 	case kind != nil:
 	case failure.Fenced:
 		kind = errNowFenced

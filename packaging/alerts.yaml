@@ -91,6 +91,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of searches miss some sites."
 
+      - alert: KestrelQuotaNearlyFull
+        expr: max by (prefix) (kestrel_quota_used_ratio) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A home uses {{ $value | humanizePercentage }} of the quota of {{ $labels.prefix }}."
+
       - alert: KestrelCertificateExpires
         expr: kestrel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -509,8 +509,9 @@ type StatusResponse struct {
 	// The same events as in failovers, as sentences.
 	Incidents []*Incident `protobuf:"bytes,10,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// The latest few, newest first.
-	Failovers     []*Failover   `protobuf:"bytes,11,rep,name=failovers,proto3" json:"failovers,omitempty"`
-	Pools         []*PoolStatus `protobuf:"bytes,12,rep,name=pools,proto3" json:"pools,omitempty"`
+	Failovers     []*Failover    `protobuf:"bytes,11,rep,name=failovers,proto3" json:"failovers,omitempty"`
+	Pools         []*PoolStatus  `protobuf:"bytes,12,rep,name=pools,proto3" json:"pools,omitempty"`
+	Quotas        []*QuotaStatus `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +626,13 @@ func (x *StatusResponse) GetFailovers() []*Failover {
 func (x *StatusResponse) GetPools() []*PoolStatus {
 	if x != nil {
 		return x.Pools
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetQuotas() []*QuotaStatus {
+	if x != nil {
+		return x.Quotas
 	}
 	return nil
 }
@@ -1631,6 +1639,209 @@ func (x *PoolStatus) GetWaiting() uint32 {
 	return 0
 }
 
+// Quota bounds what each home may have under a prefix. A limit that is unset does not apply.
+type Quota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a certificate: "nyc/", "nyc/billing/", "subscribers." or "*/radios/".
+	Prefix  string  `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Records *uint64 `protobuf:"varint,2,opt,name=records,proto3,oneof" json:"records,omitempty"`
+	// Of keys and values together.
+	Bytes         *uint64 `protobuf:"varint,3,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Quota) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Quota) GetRecords() uint64 {
+	if x != nil && x.Records != nil {
+		return *x.Records
+	}
+	return 0
+}
+
+func (x *Quota) GetBytes() uint64 {
+	if x != nil && x.Bytes != nil {
+		return *x.Bytes
+	}
+	return 0
+}
+
+type SetQuotaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Replaces the prefix's quota. With no limit, it removes that.
+	Quota *Quota `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	// As in DrainSiteRequest.
+	Watch         bool `protobuf:"varint,2,opt,name=watch,proto3" json:"watch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaRequest) Reset() {
+	*x = SetQuotaRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaRequest) ProtoMessage() {}
+
+func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
+func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SetQuotaRequest) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *SetQuotaRequest) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
+}
+
+type QuotaStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Quota *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	// What all the homes have under the prefix, as far as their cells answered.
+	Records uint64 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	Bytes   uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The home that is nearest to a limit, and the part of that limit which it uses: 1 or more if it is full.
+	FullestHome   string  `protobuf:"bytes,4,opt,name=fullest_home,json=fullestHome,proto3" json:"fullest_home,omitempty"`
+	Fullest       float64 `protobuf:"fixed64,5,opt,name=fullest,proto3" json:"fullest,omitempty"`
+	FullHomes     uint32  `protobuf:"varint,6,opt,name=full_homes,json=fullHomes,proto3" json:"full_homes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaStatus) Reset() {
+	*x = QuotaStatus{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaStatus) ProtoMessage() {}
+
+func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
+func (*QuotaStatus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *QuotaStatus) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *QuotaStatus) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetFullestHome() string {
+	if x != nil {
+		return x.FullestHome
+	}
+	return ""
+}
+
+func (x *QuotaStatus) GetFullest() float64 {
+	if x != nil {
+		return x.Fullest
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetFullHomes() uint32 {
+	if x != nil {
+		return x.FullHomes
+	}
+	return 0
+}
+
 type ApplyTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The contents of a topology file.
@@ -1645,7 +1856,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1868,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1881,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -1705,7 +1916,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1928,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1941,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -1761,7 +1972,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1984,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1997,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -1825,7 +2036,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2048,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2061,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -1896,7 +2107,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2119,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2132,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -1965,7 +2176,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2188,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2201,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -2025,7 +2236,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2248,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2261,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -2078,7 +2289,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2301,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2314,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -2131,7 +2342,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2354,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2367,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -2186,7 +2397,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
 	"\breversed\x18\x03 \x01(\bR\breversed\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\tR\x06region\"\xc3\x04\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\"\xf5\x04\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x129\n" +
@@ -2200,7 +2411,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\tincidents\x18\n" +
 	" \x03(\v2\x14.kestrel.v1.IncidentR\tincidents\x122\n" +
 	"\tfailovers\x18\v \x03(\v2\x14.kestrel.v1.FailoverR\tfailovers\x12,\n" +
-	"\x05pools\x18\f \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\"E\n" +
+	"\x05pools\x18\f \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\x120\n" +
+	"\x06quotas\x18\x8c\x01 \x03(\v2\x17.kestrel.v1.QuotaStatusR\x06quotas\"E\n" +
 	"\x06Health\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aHEALTHY\x10\x01\x12\f\n" +
@@ -2324,7 +2536,25 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\vcontrollers\x18\x02 \x01(\rR\vcontrollers\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\rR\arecords\x12\x14\n" +
 	"\x05spare\x18\x04 \x01(\x01R\x05spare\x12\x18\n" +
-	"\awaiting\x18\x05 \x01(\rR\awaiting\"c\n" +
+	"\awaiting\x18\x05 \x01(\rR\awaiting\"o\n" +
+	"\x05Quota\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
+	"\arecords\x18\x02 \x01(\x04H\x00R\arecords\x88\x01\x01\x12\x19\n" +
+	"\x05bytes\x18\x03 \x01(\x04H\x01R\x05bytes\x88\x01\x01B\n" +
+	"\n" +
+	"\b_recordsB\b\n" +
+	"\x06_bytes\"P\n" +
+	"\x0fSetQuotaRequest\x12'\n" +
+	"\x05quota\x18\x01 \x01(\v2\x11.kestrel.v1.QuotaR\x05quota\x12\x14\n" +
+	"\x05watch\x18\x02 \x01(\bR\x05watch\"\xc2\x01\n" +
+	"\vQuotaStatus\x12'\n" +
+	"\x05quota\x18\x01 \x01(\v2\x11.kestrel.v1.QuotaR\x05quota\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12!\n" +
+	"\ffullest_home\x18\x04 \x01(\tR\vfullestHome\x12\x18\n" +
+	"\afullest\x18\x05 \x01(\x01R\afullest\x12\x1d\n" +
+	"\n" +
+	"full_homes\x18\x06 \x01(\rR\tfullHomes\"c\n" +
 	"\x14ApplyTopologyRequest\x12\x1a\n" +
 	"\btopology\x18\x01 \x01(\fR\btopology\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
@@ -2358,7 +2588,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"6\n" +
 	"\x10MoveHomeResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to2\x8b\x06\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to2\xca\x06\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12H\n" +
 	"\tFailovers\x12\x1c.kestrel.v1.FailoversRequest\x1a\x1d.kestrel.v1.FailoversResponse\x12N\n" +
@@ -2372,7 +2602,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"GrowRegion\x12\x1d.kestrel.v1.GrowRegionRequest\x1a\x14.kestrel.v1.Progress\x12E\n" +
 	"\bMoveHome\x12\x1b.kestrel.v1.MoveHomeRequest\x1a\x1c.kestrel.v1.MoveHomeResponse\x12?\n" +
-	"\tVouchSite\x12\x1c.kestrel.v1.VouchSiteRequest\x1a\x14.kestrel.v1.ProgressB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
+	"\tVouchSite\x12\x1c.kestrel.v1.VouchSiteRequest\x1a\x14.kestrel.v1.Progress\x12=\n" +
+	"\bSetQuota\x12\x1b.kestrel.v1.SetQuotaRequest\x1a\x14.kestrel.v1.ProgressB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
 
 var (
 	file_kestrel_v1_admin_proto_rawDescOnce sync.Once
@@ -2387,7 +2618,7 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),    // 0: kestrel.v1.StatusResponse.Health
 	(RegionStatus_Heirs)(0),       // 1: kestrel.v1.RegionStatus.Heirs
@@ -2410,15 +2641,18 @@ var file_kestrel_v1_admin_proto_goTypes = []any{
 	(*ControllersResponse)(nil),   // 18: kestrel.v1.ControllersResponse
 	(*ControllerStatus)(nil),      // 19: kestrel.v1.ControllerStatus
 	(*PoolStatus)(nil),            // 20: kestrel.v1.PoolStatus
-	(*ApplyTopologyRequest)(nil),  // 21: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil), // 22: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),      // 23: kestrel.v1.DrainSiteRequest
-	(*RetireSiteRequest)(nil),     // 24: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),   // 25: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),        // 26: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),     // 27: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),       // 28: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),      // 29: kestrel.v1.MoveHomeResponse
+	(*Quota)(nil),                 // 21: kestrel.v1.Quota
+	(*SetQuotaRequest)(nil),       // 22: kestrel.v1.SetQuotaRequest
+	(*QuotaStatus)(nil),           // 23: kestrel.v1.QuotaStatus
+	(*ApplyTopologyRequest)(nil),  // 24: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil), // 25: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),      // 26: kestrel.v1.DrainSiteRequest
+	(*RetireSiteRequest)(nil),     // 27: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),   // 28: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),        // 29: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),     // 30: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),       // 31: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),      // 32: kestrel.v1.MoveHomeResponse
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
@@ -2427,42 +2661,47 @@ var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	13, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
 	16, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
 	20, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
-	11, // 6: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
-	1,  // 7: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
-	2,  // 8: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
-	3,  // 9: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
-	4,  // 10: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
-	5,  // 11: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	16, // 12: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
-	19, // 13: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
-	20, // 14: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
-	8,  // 15: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	14, // 16: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	17, // 17: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	21, // 18: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	23, // 19: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	24, // 20: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	25, // 21: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	26, // 22: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	27, // 23: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	28, // 24: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	6,  // 25: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
-	9,  // 26: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	15, // 27: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	18, // 28: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	22, // 29: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	7,  // 30: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	7,  // 31: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	7,  // 32: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	7,  // 33: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	7,  // 34: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	29, // 35: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	7,  // 36: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
+	11, // 7: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
+	1,  // 8: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
+	2,  // 9: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
+	3,  // 10: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
+	4,  // 11: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
+	5,  // 12: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
+	16, // 13: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	19, // 14: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	20, // 15: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	21, // 16: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
+	21, // 17: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
+	8,  // 18: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	14, // 19: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	17, // 20: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	24, // 21: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	26, // 22: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	27, // 23: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	28, // 24: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	29, // 25: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	30, // 26: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	31, // 27: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	6,  // 28: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	22, // 29: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
+	9,  // 30: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	15, // 31: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	18, // 32: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	25, // 33: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	7,  // 34: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	7,  // 35: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	7,  // 36: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	7,  // 37: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	7,  // 38: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	32, // 39: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	7,  // 40: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	7,  // 41: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_admin_proto_init() }
@@ -2471,13 +2710,14 @@ func file_kestrel_v1_admin_proto_init() {
 		return
 	}
 	file_kestrel_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,13 +32,14 @@ const (
 	Admin_GrowRegion_FullMethodName    = "/kestrel.v1.Admin/GrowRegion"
 	Admin_MoveHome_FullMethodName      = "/kestrel.v1.Admin/MoveHome"
 	Admin_VouchSite_FullMethodName     = "/kestrel.v1.Admin/VouchSite"
+	Admin_SetQuota_FullMethodName      = "/kestrel.v1.Admin/SetQuota"
 )
 
 // AdminClient is the client API for Admin service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Admin is served by every node, to operators only. Errors carry a Failure, as in Ownership.
+// Admin is served by every node, to operators. Viewers may make the calls that only read. Errors carry a Failure, as in Ownership.
 // Every call may be repeated. One that returns Progress records a wish, which the cluster carries
 // out whether or not anyone asks again.
 type AdminClient interface {
@@ -65,6 +66,8 @@ type AdminClient interface {
 	// VouchSite says that a rebooted site's disk is the one that it last wrote, so that its replicas count
 	// towards a bare majority. If that is not so, saved writes can be lost.
 	VouchSite(ctx context.Context, in *VouchSiteRequest, opts ...grpc.CallOption) (*Progress, error)
+	// SetQuota sets or removes the quota of a prefix. It is done once every cell enforces that.
+	SetQuota(ctx context.Context, in *SetQuotaRequest, opts ...grpc.CallOption) (*Progress, error)
 }
 
 type adminClient struct {
@@ -185,11 +188,21 @@ func (c *adminClient) VouchSite(ctx context.Context, in *VouchSiteRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) SetQuota(ctx context.Context, in *SetQuotaRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_SetQuota_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
 //
-// Admin is served by every node, to operators only. Errors carry a Failure, as in Ownership.
+// Admin is served by every node, to operators. Viewers may make the calls that only read. Errors carry a Failure, as in Ownership.
 // Every call may be repeated. One that returns Progress records a wish, which the cluster carries
 // out whether or not anyone asks again.
 type AdminServer interface {
@@ -216,6 +229,8 @@ type AdminServer interface {
 	// VouchSite says that a rebooted site's disk is the one that it last wrote, so that its replicas count
 	// towards a bare majority. If that is not so, saved writes can be lost.
 	VouchSite(context.Context, *VouchSiteRequest) (*Progress, error)
+	// SetQuota sets or removes the quota of a prefix. It is done once every cell enforces that.
+	SetQuota(context.Context, *SetQuotaRequest) (*Progress, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -258,6 +273,9 @@ func (UnimplementedAdminServer) MoveHome(context.Context, *MoveHomeRequest) (*Mo
 }
 func (UnimplementedAdminServer) VouchSite(context.Context, *VouchSiteRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method VouchSite not implemented")
+}
+func (UnimplementedAdminServer) SetQuota(context.Context, *SetQuotaRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetQuota not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -478,6 +496,24 @@ func _Admin_VouchSite_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetQuota_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetQuotaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetQuota(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetQuota_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetQuota(ctx, req.(*SetQuotaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -528,6 +564,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VouchSite",
 			Handler:    _Admin_VouchSite_Handler,
+		},
+		{
+			MethodName: "SetQuota",
+			Handler:    _Admin_SetQuota_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

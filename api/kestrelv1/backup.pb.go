@@ -403,7 +403,9 @@ type BackupSummary struct {
 	// The command that wrote the file keeps a ledger of generations beside it, so a restore misses one that is not there.
 	WithLedger bool `protobuf:"varint,9,opt,name=with_ledger,json=withLedger,proto3" json:"with_ledger,omitempty"`
 	// Tells apart the clusters that were founded under one ID, or is zero.
-	Incarnation   uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A cluster that has never had a quota takes these with the restore.
+	Quotas        []*Quota `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,13 @@ func (x *BackupSummary) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *BackupSummary) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
 }
 
 type BackupHome struct {
@@ -1379,7 +1388,7 @@ var File_kestrel_v1_backup_proto protoreflect.FileDescriptor
 const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17kestrel/v1/backup.proto\x12\n" +
-	"kestrel.v1\"b\n" +
+	"kestrel.v1\x1a\x16kestrel/v1/admin.proto\"b\n" +
 	"\x11ReadBackupRequest\x12\x18\n" +
 	"\asalvage\x18\x01 \x01(\bR\asalvage\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1f\n" +
@@ -1406,7 +1415,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\b \x01(\x04R\x03lot\"\xc7\x02\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\"\xf3\x02\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1420,7 +1429,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\vwith_ledger\x18\t \x01(\bR\n" +
 	"withLedger\x12 \n" +
 	"\vincarnation\x18\n" +
-	" \x01(\x06R\vincarnation\"\x82\x01\n" +
+	" \x01(\x06R\vincarnation\x12*\n" +
+	"\x06quotas\x18\x8c\x01 \x03(\v2\x11.kestrel.v1.QuotaR\x06quotas\"\x82\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1539,6 +1549,7 @@ var file_kestrel_v1_backup_proto_goTypes = []any{
 	(*OpenHomeRequest)(nil),     // 13: kestrel.v1.OpenHomeRequest
 	(*OpenHomeResponse)(nil),    // 14: kestrel.v1.OpenHomeResponse
 	(*Intake_Home)(nil),         // 15: kestrel.v1.Intake.Home
+	(*Quota)(nil),               // 16: kestrel.v1.Quota
 }
 var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: kestrel.v1.BackupFrame.page:type_name -> kestrel.v1.BackupPage
@@ -1546,30 +1557,31 @@ var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	4,  // 2: kestrel.v1.BackupFrame.summary:type_name -> kestrel.v1.BackupSummary
 	3,  // 3: kestrel.v1.BackupPage.records:type_name -> kestrel.v1.BackupRecord
 	5,  // 4: kestrel.v1.BackupSummary.homes:type_name -> kestrel.v1.BackupHome
-	4,  // 5: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
-	5,  // 6: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
-	15, // 7: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
-	15, // 8: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
-	2,  // 9: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
-	5,  // 10: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
-	4,  // 11: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
-	0,  // 12: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
-	6,  // 13: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
-	8,  // 14: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
-	10, // 15: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
-	12, // 16: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
-	13, // 17: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
-	1,  // 18: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
-	7,  // 19: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
-	9,  // 20: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
-	11, // 21: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
-	7,  // 22: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
-	14, // 23: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 5: kestrel.v1.BackupSummary.quotas:type_name -> kestrel.v1.Quota
+	4,  // 6: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
+	5,  // 7: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
+	15, // 8: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
+	15, // 9: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
+	2,  // 10: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
+	5,  // 11: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
+	4,  // 12: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
+	0,  // 13: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
+	6,  // 14: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
+	8,  // 15: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
+	10, // 16: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
+	12, // 17: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
+	13, // 18: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
+	1,  // 19: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
+	7,  // 20: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
+	9,  // 21: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
+	11, // 22: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
+	7,  // 23: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
+	14, // 24: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_backup_proto_init() }
@@ -1577,6 +1589,7 @@ func file_kestrel_v1_backup_proto_init() {
 	if File_kestrel_v1_backup_proto != nil {
 		return
 	}
+	file_kestrel_v1_admin_proto_init()
 	file_kestrel_v1_backup_proto_msgTypes[1].OneofWrappers = []any{
 		(*BackupFrame_Page)(nil),
 		(*BackupFrame_Commit)(nil),

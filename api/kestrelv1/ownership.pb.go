@@ -249,7 +249,9 @@ type Failure struct {
 	// With HELD the session itself is the owner, and its grant or its release is on the way.
 	AskAgain bool `protobuf:"varint,6,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// For UNKNOWN: the request will not apply from now on, and a repeat would learn no more.
-	Final         bool `protobuf:"varint,7,opt,name=final,proto3" json:"final,omitempty"`
+	Final bool `protobuf:"varint,7,opt,name=final,proto3" json:"final,omitempty"`
+	// For REFUSED: the request would pass a quota. Trying again works only once records shrink or go, or it is raised.
+	OverQuota     bool `protobuf:"varint,140,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *Failure) GetAskAgain() bool {
 func (x *Failure) GetFinal() bool {
 	if x != nil {
 		return x.Final
+	}
+	return false
+}
+
+func (x *Failure) GetOverQuota() bool {
+	if x != nil {
+		return x.OverQuota
 	}
 	return false
 }
@@ -3991,7 +4000,7 @@ var File_kestrel_v1_ownership_proto protoreflect.FileDescriptor
 const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"\x1akestrel/v1/ownership.proto\x12\n" +
-	"kestrel.v1\"\xf8\x02\n" +
+	"kestrel.v1\"\x98\x03\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.kestrel.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -3999,7 +4008,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\x04R\bversions\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x1b\n" +
 	"\task_again\x18\x06 \x01(\bR\baskAgain\x12\x14\n" +
-	"\x05final\x18\a \x01(\bR\x05final\"\xa1\x01\n" +
+	"\x05final\x18\a \x01(\bR\x05final\x12\x1e\n" +
+	"\n" +
+	"over_quota\x18\x8c\x01 \x01(\bR\toverQuota\"\xa1\x01\n" +
 	"\x06Reason\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +

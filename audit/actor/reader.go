@@ -95,7 +95,9 @@ func (r Reader) Watch(ctx context.Context, home string, after uint64) {
 			if errors.Is(err, client.ErrCompacted) {
 				e.Detail, name, after = "compacted", r.Log.Unique(), client.Now
 			}
-			r.Log.Note(e)
+			if _, class := record.Split(e.Key); class != record.Tenant {
+				r.Log.Note(e)
+			}
 		}
 		sleep(ctx, 100*time.Millisecond)
 	}

@@ -55,6 +55,8 @@ type Options struct {
 	Crowd bool
 	// Whole adds the calls that create records with values, ask for bundles and drain to a successor.
 	Whole bool
+	// Quotas adds a tenant that presses against its quota, and puts the records that fail over above theirs.
+	Quotas bool
 	// Varied gives some actors every node's address, and some a long TTL.
 	Varied bool
 	// TTL, unless zero, is every actor's.
@@ -265,6 +267,12 @@ func (r *run) exercise() {
 		r.upgrade()
 	}
 	r.sleep(calm)
+	if r.Quotas {
+		r.setQuotas()
+		for i, home := range r.names {
+			watches.Go(func() { r.pressQuota(watching, home, uint64(i)) })
+		}
+	}
 	if r.Crowd {
 		r.awaitBalancing()
 	}

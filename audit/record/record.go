@@ -121,6 +121,8 @@ const (
 	Left = "left"
 	// Guarded records are queued for by "kestrel hold" alone.
 	Guarded = "guarded"
+	// Tenant records press against a quota. Their writer judges them itself, and they are not in the history.
+	Tenant = "tenant"
 )
 
 // The size of a chain, and the name of its middle record.

@@ -49,8 +49,9 @@ func certIssueCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "issue ROLE/NAME",
-		Short: "Issue or rotate the certificate of a node, controller, agent or operator",
+		Short: "Issue or rotate the certificate of a node, controller, agent, viewer or operator",
 		Example: `  kestrel cert issue controller/billing --prefix nyc/ --prefix bos/ --out billing
+  kestrel cert issue viewer/reports --read-prefix nyc/ --out reports
   kestrel cert issue agent/host-17 --out host-17
   kestrel cert issue node/nyc`,
 		Args: cobra.ExactArgs(1),
@@ -89,6 +90,7 @@ func certIssueCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&out, "out", "", "the `directory` for the identity; for a node, its site's by default")
 	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use, such as nyc/, subscribers. for a key space, or */radios/ in every home; repeat it for more")
+	flags.StringArrayVar(&id.ReadPrefixes, "read-prefix", nil, "a key prefix that the controller or viewer may only read; repeat it for more")
 	flags.StringArrayVar(&hosts, "host", nil, "a further name or address at which clients reach the node; later certificates keep it")
 	flags.StringArrayVar(&dropped, "drop-host", nil, "a name or address of the node's present certificate that the new one leaves out")
 	flags.DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts, such as 2160h")
@@ -133,11 +135,11 @@ func certListCommand() *cobra.Command {
 				return printCertificates(command.OutOrStdout(), issued)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "SERIAL\tIDENTITY\tEXPIRES\tREVOKED\tPREFIXES")
+			fmt.Fprintln(table, "SERIAL\tIDENTITY\tEXPIRES\tREVOKED\tPREFIXES\tREAD-ONLY")
 			for _, cert := range issued {
 				id, _ := pki.IdentityOf(cert.Certificate)
-				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%q\n",
-					pki.Serial(cert.Certificate), id, cert.NotAfter.Format(time.DateOnly), cert.Revoked, id.Prefixes)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%q\t%q\n",
+					pki.Serial(cert.Certificate), id, cert.NotAfter.Format(time.DateOnly), cert.Revoked, id.Prefixes, id.ReadPrefixes)
 			}
 			return table.Flush()
 		},
@@ -152,7 +154,7 @@ func printCertificates(out io.Writer, issued []pki.Issued) error {
 		id, _ := pki.IdentityOf(cert.Certificate)
 		if err := json.NewEncoder(out).Encode(map[string]any{
 			"serial": pki.Serial(cert.Certificate), "identity": id.String(), "expires": cert.NotAfter, "revoked": cert.Revoked,
-			"prefixes": append([]string{}, id.Prefixes...),
+			"prefixes": append([]string{}, id.Prefixes...), "read_prefixes": append([]string{}, id.ReadPrefixes...),
 		}); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func (c change) inParts(ctx context.Context, summary *kestrelv1.BackupSummary,
 	for homes := summary.Homes; ; {
 		part := &kestrelv1.BackupSummary{
 			Fence: summary.Fence, RecoveryToken: summary.RecoveryToken, Partial: summary.Partial, Incarnation: summary.Incarnation,
-			ClusterId: summary.ClusterId, Homes: homes[:min(len(homes), homesPerCall)],
+			ClusterId: summary.ClusterId, Quotas: summary.Quotas, Homes: homes[:min(len(homes), homesPerCall)],
 		}
 		homes = homes[len(part.Homes):]
 		callCtx, cancel := context.WithTimeout(ctx, c.timeout)

@@ -97,6 +97,7 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 			overview.CountSites(region, kestrelv1.SiteStatus_UP), overview.CountSites(region, kestrelv1.SiteStatus_SILENT), region.Quorum, state, region.HeirsDetail)
 	}
 	writePools(table, status.Pools)
+	writeQuotas(table, status.Quotas)
 	writeGroups(table, status.Groups, only, all)
 
 	header := "\nSITE\tREACH\tDUTY\tREPLICAS\tLEADS\tRELEASE\n"

@@ -13,10 +13,10 @@ const leaveTimeout = 3 * time.Second
 
 func (n *Node) startGateway() error {
 	server := gateway.New(gateway.Config{
-		Site: n.Site.Name, Network: n.Network, Topology: n.Topology, Caller: n.Caller,
+		Site: n.Site.Name, Network: n.Network, Topology: n.Topology, Caller: n.Caller, Trail: n.trail,
 		Renewals: n.Host.Renewals(), Metrics: n.Metrics, Logger: n.Log, Codec: &n.codec, Incarnation: n.membership.mark,
 	})
-	kestrelv1.RegisterOwnershipServer(n.GRPC, server)
+	kestrelv1.RegisterOwnershipServer(n.audited, server)
 	n.Ownership = server
 	n.Go("gateway", server.Run)
 	n.leave = func() {

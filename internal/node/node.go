@@ -25,11 +25,13 @@ import (
 	"example.com/kestrel/internal/node/jsonapi"
 	"example.com/kestrel/internal/node/mapcache"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/node/trail"
 )
 
 // parts start in this order and stop in the opposite one. A part registers its services, handlers
 // and checks, and must not wait for other nodes. No port accepts until all have started.
 var parts = []func(*Node) error{
+	(*Node).startTrail,
 	(*Node).startHealth,
 	(*Node).startRoutes,
 	(*Node).startMaps,
@@ -78,6 +80,8 @@ type Node struct {
 	membership *membership
 	keyring    *pki.Keyring
 	gate       *pki.Gate
+	trail      *trail.Trail
+	audited    *trail.Registrar
 	ports      ports
 	codec      gateway.Codec
 	checks     []readinessCheck

@@ -174,7 +174,7 @@ func (n *Node) authenticated(next http.Handler) http.Handler {
 		caller := auth.Anyone
 		if !n.Config.Lab.PlainClients {
 			var err error
-			if caller, err = n.gate.Identify(*r.TLS); err != nil {
+			if caller, err = n.caller(*r.TLS, r.RemoteAddr); err != nil {
 				http.Error(w, err.Error(), http.StatusUnauthorized)
 				return
 			}

@@ -23,6 +23,7 @@ func (n *Node) startReplicas() (err error) {
 		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, DurableMarkDir: n.Config.DurableMarkDir, Network: network,
 		Topology: n.Topology, Roster: n.Routes, Retired: n.retired, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
 		Mapped:    func(id group.ID) *wire.Quorum { return n.Maps.Atlas().Quorum(id) },
+		Quotas:    func() *wire.Quotas { return n.Maps.Atlas().Root().GetQuotas() },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, Founds: n.genesis.Awaits, LeastVoters: n.origin.leastVoters,
 		Submit: n.Caller.Submit, Backlog: n.transport.Backlog,
 	})

@@ -23,6 +23,7 @@ func (n *Node) startSearch() error {
 	cells := &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas, ReadMap: n.Maps.Read}
 	service.Cells, service.ReadReserved = cells, cells.Reserved
 	service.Stranded = n.stranded
+	service.Forgetting = func(call context.Context) { n.trail.Changed(call, "HostSearch/Report forget_silent=true", "asked") }
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()
 	}
@@ -52,8 +53,8 @@ func (n *Node) unwanted(caller auth.Identity) bool {
 }
 
 // identify names the caller on a new gRPC connection.
-func (n *Node) identify(state tls.ConnectionState) (auth.Identity, error) {
-	caller, err := n.gate.Identify(state)
+func (n *Node) identify(state tls.ConnectionState, from string) (auth.Identity, error) {
+	caller, err := n.caller(state, from)
 	if err == nil && n.unwanted(caller) {
 		err = errors.New("the site takes no reports")
 	}

@@ -170,6 +170,7 @@ var errorNames = []struct {
 	{client.ErrVersionMismatch, "version_mismatch"},
 	{client.ErrExists, "exists"},
 	{client.ErrDenied, "denied"},
+	{client.ErrOverQuota, "over_quota"},
 	{client.ErrCompacted, "compacted"},
 	{client.ErrFenced, "fenced"},
 	{client.ErrHeld, "held"},

@@ -43,9 +43,10 @@ const (
 	// An earlier attempt may have applied. The lease is lost if the detail is "fenced".
 	Code_UNKNOWN Code = 9
 	// A watch starts before the oldest event that this replica has.
-	Code_COMPACTED Code = 10
-	Code_CANCELLED Code = 11
-	Code_EXISTS    Code = 15
+	Code_COMPACTED  Code = 10
+	Code_CANCELLED  Code = 11
+	Code_EXISTS     Code = 15
+	Code_OVER_QUOTA Code = 140
 	// The home is not served here. Result.home is set if it is frozen or has moved away.
 	Code_WRONG_CELL Code = 12
 	Code_TOO_OLD    Code = 13
@@ -58,23 +59,24 @@ const (
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "OK",
-		1:  "FENCED",
-		2:  "HELD",
-		3:  "QUEUED",
-		4:  "NOT_FOUND",
-		5:  "VERSION_MISMATCH",
-		6:  "INVALID",
-		7:  "FULL",
-		8:  "NO_TARGET",
-		9:  "UNKNOWN",
-		10: "COMPACTED",
-		11: "CANCELLED",
-		15: "EXISTS",
-		12: "WRONG_CELL",
-		13: "TOO_OLD",
-		14: "EARLY",
-		16: "AFTER_REFUSAL",
+		0:   "OK",
+		1:   "FENCED",
+		2:   "HELD",
+		3:   "QUEUED",
+		4:   "NOT_FOUND",
+		5:   "VERSION_MISMATCH",
+		6:   "INVALID",
+		7:   "FULL",
+		8:   "NO_TARGET",
+		9:   "UNKNOWN",
+		10:  "COMPACTED",
+		11:  "CANCELLED",
+		15:  "EXISTS",
+		140: "OVER_QUOTA",
+		12:  "WRONG_CELL",
+		13:  "TOO_OLD",
+		14:  "EARLY",
+		16:  "AFTER_REFUSAL",
 	}
 	Code_value = map[string]int32{
 		"OK":               0,
@@ -90,6 +92,7 @@ var (
 		"COMPACTED":        10,
 		"CANCELLED":        11,
 		"EXISTS":           15,
+		"OVER_QUOTA":       140,
 		"WRONG_CELL":       12,
 		"TOO_OLD":          13,
 		"EARLY":            14,
@@ -370,7 +373,9 @@ type Command struct {
 	// Replaces SavedCell.shortage.
 	Shortage *Shortage `protobuf:"bytes,7,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// Owners that are cut off. Whoever could get their records is sent a page as large as a grant of them.
-	CheckHeirsOf  []uint64 `protobuf:"fixed64,8,rep,packed,name=check_heirs_of,json=checkHeirsOf,proto3" json:"check_heirs_of,omitempty"`
+	CheckHeirsOf []uint64 `protobuf:"fixed64,8,rep,packed,name=check_heirs_of,json=checkHeirsOf,proto3" json:"check_heirs_of,omitempty"`
+	// Replaces SavedCell.quotas if it is newer.
+	Quotas        *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +462,13 @@ func (x *Command) GetShortage() *Shortage {
 func (x *Command) GetCheckHeirsOf() []uint64 {
 	if x != nil {
 		return x.CheckHeirsOf
+	}
+	return nil
+}
+
+func (x *Command) GetQuotas() *Quotas {
+	if x != nil {
+		return x.Quotas
 	}
 	return nil
 }
@@ -2945,7 +2957,9 @@ type StatsQuery struct {
 	// Asks for Stats.drains.
 	Drains bool `protobuf:"varint,6,opt,name=drains,proto3" json:"drains,omitempty"`
 	// Asks for Stats.counted. Only the controller and site of each are read.
-	Count         []*Drain `protobuf:"bytes,7,rep,name=count,proto3" json:"count,omitempty"`
+	Count []*Drain `protobuf:"bytes,7,rep,name=count,proto3" json:"count,omitempty"`
+	// Asks for Stats.quotas.
+	Quotas        bool `protobuf:"varint,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3034,6 +3048,13 @@ func (x *StatsQuery) GetCount() []*Drain {
 		return x.Count
 	}
 	return nil
+}
+
+func (x *StatsQuery) GetQuotas() bool {
+	if x != nil {
+		return x.Quotas
+	}
+	return false
 }
 
 type ExportQuery struct {
@@ -3458,8 +3479,11 @@ type Stats struct {
 	// Complete unless the cell has too many records to look at them all.
 	Holdings         []*Stats_Holdings `protobuf:"bytes,22,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	HoldingsComplete bool              `protobuf:"varint,23,opt,name=holdings_complete,json=holdingsComplete,proto3" json:"holdings_complete,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those that cover any record here, and the version of the cell's list.
+	Quotas        []*QuotaUse `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	QuotasVersion uint64      `protobuf:"varint,141,opt,name=quotas_version,json=quotasVersion,proto3" json:"quotas_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stats) Reset() {
@@ -3609,6 +3633,20 @@ func (x *Stats) GetHoldingsComplete() bool {
 		return x.HoldingsComplete
 	}
 	return false
+}
+
+func (x *Stats) GetQuotas() []*QuotaUse {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+func (x *Stats) GetQuotasVersion() uint64 {
+	if x != nil {
+		return x.QuotasVersion
+	}
+	return 0
 }
 
 type HomeState struct {
@@ -5070,7 +5108,8 @@ type SavedCell struct {
 	// The sessions' leases have been held against their prefixes as whole homes and key spaces.
 	WholePrefixes bool `protobuf:"varint,20,opt,name=whole_prefixes,json=wholePrefixes,proto3" json:"whole_prefixes,omitempty"`
 	// How many sessions the cell takes, if its records have raised that.
-	Places        uint32 `protobuf:"varint,27,opt,name=places,proto3" json:"places,omitempty"`
+	Places        uint32  `protobuf:"varint,27,opt,name=places,proto3" json:"places,omitempty"`
+	Quotas        *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5222,6 +5261,13 @@ func (x *SavedCell) GetPlaces() uint32 {
 		return x.Places
 	}
 	return 0
+}
+
+func (x *SavedCell) GetQuotas() *Quotas {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -5907,7 +5953,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\"\xf9\x02\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\"\xa8\x03\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -5918,7 +5964,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04deal\x18\x05 \x01(\v2\x12.kestrel.wire.DealR\x04deal\x12.\n" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
 	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12$\n" +
-	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOfJ\x04\b\t\x10\n" +
+	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\x12-\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotasJ\x04\b\t\x10\n" +
 	"\"\xb8\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -6159,7 +6206,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\x80\x02\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\x99\x02\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
@@ -6169,7 +6216,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\fowed_regions\x18\b \x03(\tR\vowedRegions\x12\x1a\n" +
 	"\bholdings\x18\x05 \x01(\bR\bholdings\x12\x16\n" +
 	"\x06drains\x18\x06 \x01(\bR\x06drains\x12)\n" +
-	"\x05count\x18\a \x03(\v2\x13.kestrel.wire.DrainR\x05count\"7\n" +
+	"\x05count\x18\a \x03(\v2\x13.kestrel.wire.DrainR\x05count\x12\x17\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"\xc7\x04\n" +
@@ -6210,7 +6258,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xce\r\n" +
+	"\x05OWNER\x10\x02\"\xa7\x0e\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12\x1f\n" +
 	"\vduty_orders\x18, \x01(\x04R\n" +
@@ -6230,7 +6278,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x03(\v2\x15.kestrel.wire.EpisodeR\bepisodes\x12\x12\n" +
 	"\x04owed\x18\x15 \x03(\tR\x04owed\x128\n" +
 	"\bholdings\x18\x16 \x03(\v2\x1c.kestrel.wire.Stats.HoldingsR\bholdings\x12+\n" +
-	"\x11holdings_complete\x18\x17 \x01(\bR\x10holdingsComplete\x1a\x90\x01\n" +
+	"\x11holdings_complete\x18\x17 \x01(\bR\x10holdingsComplete\x12/\n" +
+	"\x06quotas\x18\x8c\x01 \x03(\v2\x16.kestrel.wire.QuotaUseR\x06quotas\x12&\n" +
+	"\x0equotas_version\x18\x8d\x01 \x01(\x04R\rquotasVersion\x1a\x90\x01\n" +
 	"\x04Lots\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
@@ -6451,7 +6501,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\atouched\x18< \x01(\x04R\atouched\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc4\x04\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xf3\x04\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -6472,12 +6522,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vpassed_over\x18\x13 \x01(\x04R\n" +
 	"passedOver\x12%\n" +
 	"\x0ewhole_prefixes\x18\x14 \x01(\bR\rwholePrefixes\x12\x16\n" +
-	"\x06places\x18\x1b \x01(\rR\x06places\"Z\n" +
+	"\x06places\x18\x1b \x01(\rR\x06places\x12-\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xed\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xfe\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -6495,7 +6546,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x12\r\n" +
 	"\tCANCELLED\x10\v\x12\n" +
 	"\n" +
-	"\x06EXISTS\x10\x0f\x12\x0e\n" +
+	"\x06EXISTS\x10\x0f\x12\x0f\n" +
+	"\n" +
+	"OVER_QUOTA\x10\x8c\x01\x12\x0e\n" +
 	"\n" +
 	"WRONG_CELL\x10\f\x12\v\n" +
 	"\aTOO_OLD\x10\r\x12\t\n" +
@@ -6574,12 +6627,14 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Deal_Heir)(nil),           // 54: kestrel.wire.Deal.Heir
 	(*SavedSession_Notice)(nil), // 55: kestrel.wire.SavedSession.Notice
 	(*Shortage)(nil),            // 56: kestrel.wire.Shortage
-	(*Touch)(nil),               // 57: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 58: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 59: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 60: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 61: kestrel.wire.HostList
-	(*Episode)(nil),             // 62: kestrel.wire.Episode
+	(*Quotas)(nil),              // 57: kestrel.wire.Quotas
+	(*Touch)(nil),               // 58: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 59: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 60: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 61: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 62: kestrel.wire.HostList
+	(*Episode)(nil),             // 63: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 64: kestrel.wire.QuotaUse
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -6588,88 +6643,91 @@ var file_wire_cell_proto_depIdxs = []int32{
 	40, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	41, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
 	56, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
-	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
-	12, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
-	13, // 9: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
-	14, // 10: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
-	15, // 11: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
-	16, // 12: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
-	17, // 13: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	19, // 14: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	21, // 15: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	20, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
-	11, // 17: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
-	18, // 18: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	57, // 19: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	58, // 20: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
-	8,  // 21: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 22: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 23: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 24: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17, // 25: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,  // 26: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	36, // 27: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	23, // 28: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 29: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	24, // 30: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	35, // 31: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	35, // 32: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	24, // 33: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	59, // 34: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	2,  // 35: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	26, // 36: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	27, // 37: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	28, // 38: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	29, // 39: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	30, // 40: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	60, // 41: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	17, // 42: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,  // 43: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	35, // 44: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	32, // 45: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	24, // 46: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	33, // 47: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	34, // 48: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	36, // 49: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	61, // 50: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	3,  // 51: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	32, // 52: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 53: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	23, // 54: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	35, // 55: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	51, // 56: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	50, // 57: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	62, // 58: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	49, // 59: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	4,  // 60: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	43, // 61: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	38, // 62: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	37, // 63: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	39, // 64: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	61, // 65: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	9,  // 66: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	54, // 67: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 68: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	42, // 69: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	42, // 70: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	44, // 71: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 72: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	55, // 73: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	56, // 74: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 75: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 76: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	48, // 77: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 78: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	53, // 79: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	52, // 80: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 81: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 82: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	57, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
+	7,  // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
+	10, // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
+	12, // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
+	13, // 10: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
+	14, // 11: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
+	15, // 12: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
+	16, // 13: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
+	17, // 14: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
+	19, // 15: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	21, // 16: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	20, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
+	18, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
+	58, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	59, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	8,  // 22: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 23: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 24: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 25: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17, // 26: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,  // 27: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	36, // 28: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	23, // 29: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 30: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	24, // 31: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	35, // 32: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	35, // 33: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	24, // 34: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	60, // 35: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	2,  // 36: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	26, // 37: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	27, // 38: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	28, // 39: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	29, // 40: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	30, // 41: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	61, // 42: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	17, // 43: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,  // 44: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	35, // 45: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	32, // 46: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	24, // 47: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	33, // 48: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	34, // 49: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	36, // 50: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	62, // 51: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	3,  // 52: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	32, // 53: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 54: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	23, // 55: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	35, // 56: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	51, // 57: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	50, // 58: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	63, // 59: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	49, // 60: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	64, // 61: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,  // 62: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	43, // 63: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	38, // 64: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	37, // 65: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	39, // 66: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	62, // 67: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	9,  // 68: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	54, // 69: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 70: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	42, // 71: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	42, // 72: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	44, // 73: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 74: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	55, // 75: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	56, // 76: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 77: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 78: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	57, // 79: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	48, // 80: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 81: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	53, // 82: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	52, // 83: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 84: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 85: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -6680,6 +6738,7 @@ func file_wire_cell_proto_init() {
 	file_wire_permit_proto_init()
 	file_wire_history_proto_init()
 	file_wire_group_proto_init()
+	file_wire_quota_proto_init()
 	file_wire_cell_proto_msgTypes[1].OneofWrappers = []any{
 		(*Operation_Write)(nil),
 		(*Operation_Acquire)(nil),

@@ -214,6 +214,8 @@ type Map struct {
 	Cells []uint64 `protobuf:"varint,60,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	// In the root's map: cells also has those that had homes before release 0.6.0.
 	ListsAllCells bool `protobuf:"varint,61,opt,name=lists_all_cells,json=listsAllCells,proto3" json:"lists_all_cells,omitempty"`
+	// In the root's map.
+	Quotas *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	// In the root's map of a cluster that 0.6.0 or later has founded: one for each first group but the root.
 	Charters      []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -381,6 +383,13 @@ func (x *Map) GetListsAllCells() bool {
 		return x.ListsAllCells
 	}
 	return false
+}
+
+func (x *Map) GetQuotas() *Quotas {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
 }
 
 func (x *Map) GetCharters() []*Charter {
@@ -1060,7 +1069,9 @@ type Change struct {
 	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
 	Cells         []uint64      `protobuf:"varint,60,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	ListsAllCells bool          `protobuf:"varint,61,opt,name=lists_all_cells,json=listsAllCells,proto3" json:"lists_all_cells,omitempty"`
-	Charters      []*Charter    `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
+	// Replaces the map's.
+	Quotas        *Quotas    `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Charters      []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1244,13 @@ func (x *Change) GetListsAllCells() bool {
 		return x.ListsAllCells
 	}
 	return false
+}
+
+func (x *Change) GetQuotas() *Quotas {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
 }
 
 func (x *Change) GetCharters() []*Charter {
@@ -2026,7 +2044,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xa0\x06\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\x1a\x10wire/quota.proto\"\xcf\x06\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -2048,7 +2066,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\x12,\n" +
 	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x12\x14\n" +
 	"\x05cells\x18< \x03(\x04R\x05cells\x12&\n" +
-	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x121\n" +
+	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x12-\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x121\n" +
 	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"5\n" +
 	"\aCharter\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -2116,7 +2135,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\xcd\x06\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\xfc\x06\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -2140,7 +2159,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12,\n" +
 	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x12\x14\n" +
 	"\x05cells\x18< \x03(\x04R\x05cells\x12&\n" +
-	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x121\n" +
+	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x12-\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x121\n" +
 	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
@@ -2254,7 +2274,8 @@ var file_wire_directory_proto_goTypes = []any{
 	nil,                           // 21: kestrel.wire.DirectoryMessage.VersionsEntry
 	nil,                           // 22: kestrel.wire.DirectoryMessage.BasesEntry
 	(*Echo_Room)(nil),             // 23: kestrel.wire.Echo.Room
-	(*ReplicaStatus)(nil),         // 24: kestrel.wire.ReplicaStatus
+	(*Quotas)(nil),                // 24: kestrel.wire.Quotas
+	(*ReplicaStatus)(nil),         // 25: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -2264,42 +2285,44 @@ var file_wire_directory_proto_depIdxs = []int32{
 	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	4,  // 7: kestrel.wire.Map.charters:type_name -> kestrel.wire.Charter
-	6,  // 8: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
-	8,  // 9: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
-	3,  // 10: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 11: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	19, // 12: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 13: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	7,  // 14: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 15: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 16: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 17: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 18: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	3,  // 19: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	6,  // 20: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 21: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	4,  // 22: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
-	2,  // 23: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	3,  // 24: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
-	20, // 25: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
-	20, // 26: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
-	20, // 27: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
-	20, // 28: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
-	21, // 29: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	3,  // 30: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	22, // 31: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
-	15, // 32: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
-	17, // 33: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	18, // 34: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 35: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	24, // 36: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	23, // 37: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
+	4,  // 8: kestrel.wire.Map.charters:type_name -> kestrel.wire.Charter
+	6,  // 9: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
+	8,  // 10: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
+	3,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	19, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 17: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 18: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 19: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	3,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	6,  // 21: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 22: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	24, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
+	4,  // 24: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
+	2,  // 25: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	3,  // 26: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
+	20, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
+	20, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
+	20, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
+	20, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
+	21, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	3,  // 32: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	22, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
+	15, // 34: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
+	17, // 35: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	18, // 36: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 37: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	25, // 38: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	23, // 39: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -2308,6 +2331,7 @@ func file_wire_directory_proto_init() {
 		return
 	}
 	file_wire_group_proto_init()
+	file_wire_quota_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -46,6 +46,10 @@ class Denied(Refused):
     """The certificate does not allow the request."""
 
 
+class OverQuota(Refused):
+    """A new record, or a larger value, would pass an operator's quota."""
+
+
 class Compacted(Refused):
     """A watch starts before the oldest change that the cell has kept."""
 
@@ -68,6 +72,8 @@ def from_status(status: dict[str, Any]) -> Error:
     """Return the error for a google.rpc.Status."""
     exists = any(detail.get("reason") == "EXISTS" for detail in status.get("details", ()))
     kind = Exists if exists else _BY_CODE.get(status.get("code", 2), Unknown)
+    if any(detail.get("over_quota") for detail in status.get("details", ())):
+        kind = OverQuota
     error = kind(status.get("message", ""))
     error.ask_again = any(detail.get("ask_again") for detail in status.get("details", ()))
     return error

@@ -34,7 +34,7 @@ type Server struct {
 
 // Status implements kestrelv1.AdminServer.
 func (s *Server) Status(ctx context.Context, request *kestrelv1.StatusRequest) (*kestrelv1.StatusResponse, error) {
-	return serve(ctx, func(ctx context.Context) (*kestrelv1.StatusResponse, error) {
+	return show(ctx, func(ctx context.Context) (*kestrelv1.StatusResponse, error) {
 		if request.Region != "" {
 			if _, err := s.findRegion(ctx, request.Region); err != nil {
 				return nil, err
@@ -44,11 +44,24 @@ func (s *Server) Status(ctx context.Context, request *kestrelv1.StatusRequest) (
 	})
 }
 
-// serve checks the caller, bounds the call and gives its error a Failure.
+// serve makes a call that needs an operator.
 func serve[T any](ctx context.Context, call func(context.Context) (*T, error)) (*T, error) {
 	if err := auth.From(ctx).MayAdminister(); err != nil {
 		return nil, err
 	}
+	return bounded(ctx, call)
+}
+
+// show makes a call that changes nothing, which a viewer may too.
+func show[T any](ctx context.Context, call func(context.Context) (*T, error)) (*T, error) {
+	if err := auth.From(ctx).MayView(); err != nil {
+		return nil, err
+	}
+	return bounded(ctx, call)
+}
+
+// bounded ends a call in time, and gives its error a Failure.
+func bounded[T any](ctx context.Context, call func(context.Context) (*T, error)) (*T, error) {
 	deadline, set := ctx.Deadline()
 	if !set {
 		deadline = time.Now().Add(limits.RequestTimeout)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/control/quota"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
@@ -50,6 +51,7 @@ func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest,
 		return err
 	}
 	r.summary.Incarnation = k.Maps.Atlas().Root().GetIncarnation()
+	r.summary.Quotas = quota.Public(k.Maps.Atlas().Root().GetQuotas())
 	return send(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Summary{Summary: r.summary}})
 }
 

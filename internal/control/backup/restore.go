@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/overview"
+	"example.com/kestrel/internal/control/quota"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
@@ -207,6 +208,12 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 		change.Restored = request.Source
 	}
 	change.RestoresMore = (request.More || !listsAll(request.Summary)) && change.Restored != 0
+	if root.Quotas == nil {
+		var err error
+		if change.Quotas, err = quota.With(nil, request.Summary.GetQuotas()...); err != nil {
+			return nil, invalidf("the backup's quotas: %v", err)
+		}
+	}
 	known := map[string]bool{}
 	for _, home := range root.Homes {
 		known[home.Name] = true

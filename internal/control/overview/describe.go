@@ -25,6 +25,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	status.Regions = describeRegions(s, status.Groups)
 	judge(status, s.fleet)
 	describeRecords(status, cells, s.fleet)
+	describeQuotas(status, s.atlas.Root().GetQuotas(), cells)
 	degrade(status, closedHomes(cells)...)
 	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)
 	degrade(status, unservedWarnings(s)...)

@@ -131,7 +131,7 @@ func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, sampled 
 				all.Go(func() { glance.AskVoters(ctx, g.Sighting, append([]string{o.Site}, sampled...)) })
 			}
 			if p.ID.IsCell() && g.Status.GetLeading() {
-				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes})
+				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes, Quotas: true})
 			} else if g.Status.GetLeading() {
 				_, err := o.Maps.Read(ctx, p.ID)
 				g.unread = err != nil

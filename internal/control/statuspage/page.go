@@ -50,7 +50,7 @@ type totals struct{ Sites, Cells, Records, Orphans, FailoverRecords int }
 
 func (p *Page) serve(w http.ResponseWriter, r *http.Request, part func(*view) gomponents.Node) {
 	ctx := r.Context()
-	if err := auth.From(ctx).MayAdminister(); err != nil {
+	if err := auth.From(ctx).MayView(); err != nil {
 		http.Error(w, status.Convert(err).Message(), http.StatusForbidden)
 		return
 	}

@@ -19,6 +19,8 @@ type Cell struct {
 	burst burst
 	// rationing is set while a change of shortage is on its way to the log.
 	rationing bool
+	// adoptingQuotas is the same for a change of quotas.
+	adoptingQuotas bool
 	warden
 	permits
 }

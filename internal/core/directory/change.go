@@ -54,6 +54,7 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 
 		Cells:         upsert(old.Cells, change.Cells, func(cell uint64) uint64 { return cell }),
 		ListsAllCells: old.ListsAllCells || change.ListsAllCells,
+		Quotas:        cmp.Or(change.Quotas, old.Quotas),
 	}
 	if len(change.Turn) > 0 {
 		next.Turn = change.Turn

@@ -147,7 +147,7 @@ func (s *State) checkAcquire(h *home, acquire *wire.Acquire) *wire.Result {
 	case r == nil && len(s.records)+added > maxRecords:
 		return failure(wire.Code_FULL, "the cell has %d records, which is the limit", maxRecords)
 	case r == nil:
-		return cmp.Or(s.refuseRecord(), s.refuseGrowth(acquire.Create))
+		return cmp.Or(s.refuseCreation(h, acquire), s.refuseRecord(), s.refuseGrowth(acquire.Create))
 	}
 	return nil
 }

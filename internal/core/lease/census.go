@@ -15,6 +15,9 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.Episodes = s.history.latest(int(query.GetEpisodes()))
 	s.effort += len(s.attached) * scannedEffort
 	stats.OffDuty, stats.DutyOrders = s.saved.OffDuty, s.saved.DutyOrders
+	if query.GetQuotas() {
+		stats.Quotas, stats.QuotasVersion = s.QuotaUse(), s.QuotasVersion()
+	}
 	if query.GetDrains() {
 		stats.Drains = s.saved.Drains
 	}

@@ -16,6 +16,7 @@ type home struct {
 	bundles map[string][]*record
 	events  fifo[event]
 	hosts   hostList
+	meters  []meter
 	// dropped holds the keys of the last few events before those.
 	dropped fifo[string]
 }
@@ -25,6 +26,7 @@ func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }
 func (s *State) newHome(state *wire.HomeState) *home {
 	h := &home{HomeState: state, bundles: map[string][]*record{}}
 	s.homes[state.Name] = h
+	s.fitMeters(h)
 	return h
 }
 

@@ -112,6 +112,7 @@ func (s *State) create(h *home, key string) *record {
 	s.records[r.key] = r
 	s.ordered.ReplaceOrInsert(r)
 	h.Records++
+	h.meter(key, 1, len(key))
 	s.sizes.keys += len(key)
 	return r
 }
@@ -124,6 +125,7 @@ func (s *State) remove(r *record) {
 	r.noteRemoved()
 	s.ordered.Delete(r)
 	r.home.Records--
+	r.home.meter(r.key, -1, -len(r.key))
 	s.sizes.keys -= len(r.key)
 	s.resize(r, 0)
 	s.table.Delete(r.valueKey)

@@ -20,6 +20,7 @@ type sizes struct{ keys, values, notices, noticeBytes int }
 func (s *State) resize(r *record, bytes int) {
 	s.sizes.values += bytes - int(r.size)
 	r.home.Bytes += uint64(bytes) - uint64(r.size)
+	r.home.meter(r.key, 0, bytes-int(r.size))
 	r.size = uint32(bytes)
 }
 

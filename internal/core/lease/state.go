@@ -120,6 +120,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	if command.Shortage != nil {
 		s.setShortage(command.Shortage)
 	}
+	s.setQuotas(command.Quotas)
 	// Only logs from before release 0.6.0 have keeps.
 	if command.KeepAll {
 		s.saved.Round = index

@@ -113,6 +113,9 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 		}
 	}
 	if refusal == nil {
+		refusal = s.refuseExcess(h, mutations)
+	}
+	if refusal == nil {
 		refusal = s.refuseGrowth(mutations)
 	}
 	if refusal == nil && dependent != nil {

@@ -18,7 +18,7 @@ type callerInfo struct {
 
 type identifying struct {
 	credentials.TransportCredentials
-	identify func(credentials.AuthInfo) (Identity, error)
+	identify func(credentials.AuthInfo, net.Addr) (Identity, error)
 }
 
 func (c identifying) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -26,7 +26,7 @@ func (c identifying) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 	if err != nil {
 		return nil, nil, err
 	}
-	identity, err := c.identify(info)
+	identity, err := c.identify(info, raw.RemoteAddr())
 	if err != nil {
 		conn.Close()
 		return nil, nil, err
@@ -44,12 +44,12 @@ func (c identifying) Clone() credentials.TransportCredentials {
 
 // Plain is server credentials without TLS, under which every caller is id.
 func Plain(id Identity) credentials.TransportCredentials {
-	return identifying{insecure.NewCredentials(), func(credentials.AuthInfo) (Identity, error) { return id, nil }}
+	return identifying{insecure.NewCredentials(), func(credentials.AuthInfo, net.Addr) (Identity, error) { return id, nil }}
 }
 
 // TLS is server credentials under which identify names each connection's caller.
-func TLS(config *tls.Config, identify func(tls.ConnectionState) (Identity, error)) credentials.TransportCredentials {
-	return identifying{credentials.NewTLS(config), func(info credentials.AuthInfo) (Identity, error) {
-		return identify(info.(credentials.TLSInfo).State)
+func TLS(config *tls.Config, identify func(state tls.ConnectionState, from string) (Identity, error)) credentials.TransportCredentials {
+	return identifying{credentials.NewTLS(config), func(info credentials.AuthInfo, from net.Addr) (Identity, error) {
+		return identify(info.(credentials.TLSInfo).State, from.String())
 	}}
 }

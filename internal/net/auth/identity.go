@@ -11,11 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
-
-	"example.com/kestrel/internal/shared/limits"
 )
 
 // Role is the kind of party that a certificate names.
@@ -29,6 +25,8 @@ const (
 	RoleController Role = "controller"
 	// RoleAgent reports the one host that it is named after.
 	RoleAgent Role = "agent"
+	// RoleViewer sees the cluster's state, searches, and reads the records under its read prefixes. It changes nothing.
+	RoleViewer Role = "viewer"
 	// RoleOperator may do everything in the client API.
 	RoleOperator Role = "operator"
 )
@@ -45,6 +43,10 @@ type Identity struct {
 	Name string
 	// Prefixes name the keys that a controller may use, as limits.Covers reads them.
 	Prefixes []string
+	// ReadPrefixes name further keys that a controller or a viewer may read.
+	ReadPrefixes []string
+	// Denied, if set, hears of each check that fails.
+	Denied func(action string)
 	// Withdrawn, if set, reports whether the caller's certificate has since expired or been revoked.
 	Withdrawn func() bool
 }
@@ -78,17 +80,19 @@ func (id Identity) String() string { return string(id.Role) + "/" + id.Name }
 // Validate says why a certificate cannot name this identity.
 func (id Identity) Validate() error {
 	switch {
-	case !slices.Contains([]Role{RoleNode, RoleController, RoleAgent, RoleOperator}, id.Role):
-		return fmt.Errorf("role %q is not node, controller, agent or operator", id.Role)
+	case !slices.Contains([]Role{RoleNode, RoleController, RoleAgent, RoleViewer, RoleOperator}, id.Role):
+		return fmt.Errorf("role %q is not node, controller, agent, viewer or operator", id.Role)
 	case id.Name == "" || len(id.Name) > maxNameLength:
 		return fmt.Errorf("a name must have 1 to %d bytes", maxNameLength)
 	case !utf8.ValidString(id.Name) || strings.ContainsFunc(id.Name, unicode.IsControl):
 		return fmt.Errorf("name %q is not printable text", id.Name)
-	case id.Role == RoleController && len(id.Prefixes) == 0:
+	case id.Role == RoleController && len(id.Prefixes)+len(id.ReadPrefixes) == 0:
 		return errors.New("a controller needs at least one key prefix; the empty prefix allows every key")
 	case id.Role != RoleController && len(id.Prefixes) > 0:
 		return errors.New("only a controller has key prefixes")
-	case len(strings.Join(id.Prefixes, "/")) > maxPrefixBytes:
+	case id.Role != RoleController && id.Role != RoleViewer && len(id.ReadPrefixes) > 0:
+		return errors.New("only a controller or a viewer has read-only prefixes")
+	case len(strings.Join(slices.Concat(id.Prefixes, id.ReadPrefixes), "/")) > maxPrefixBytes:
 		return fmt.Errorf("the prefixes take more than %d bytes", maxPrefixBytes)
 	}
 	return nil
@@ -96,64 +100,3 @@ func (id Identity) Validate() error {
 
 // IsOperator reports whether the caller may do everything.
 func (id Identity) IsOperator() bool { return id.Role == RoleOperator }
-
-// MayUseKey checks reading, holding or writing a key. Given a prefix within one home, it checks every key under it.
-func (id Identity) MayUseKey(key string) error { return id.mayUse(key, limits.Covers) }
-
-// MayListHomes checks a list of the homes whose names begin with some text. It shows only those that the caller [Identity.Sees].
-func (id Identity) MayListHomes(text string) error { return id.mayUse(text, limits.Lists) }
-
-// Sees reports whether the caller may use every key of a home.
-func (id Identity) Sees(home string) bool { return id.allows(home+"/", limits.Covers) }
-
-func (id Identity) mayUse(keys string, by func(prefix, keys string) bool) error {
-	if id.allows(keys, by) {
-		return nil
-	}
-	return status.Errorf(codes.PermissionDenied, "%s may not use %q", id, keys)
-}
-
-func (id Identity) allows(keys string, by func(prefix, keys string) bool) bool {
-	return id.IsOperator() || id.Role == RoleController && slices.ContainsFunc(id.Prefixes, func(prefix string) bool { return by(prefix, keys) })
-}
-
-// MayCall checks the role against a method's full gRPC name. Its handler checks what the request names.
-func (id Identity) MayCall(method string) error {
-	switch {
-	case !strings.HasPrefix(method, "/kestrel."):
-		return nil
-	case strings.HasPrefix(method, "/kestrel.v1.Ownership/"):
-		return id.MayControl()
-	case method == "/kestrel.v1.HostSearch/Search":
-		return id.MaySearch()
-	case method == "/kestrel.v1.HostSearch/Report", method == "/kestrel.v1.HostSearch/Reports":
-		return id.allowIf(id.Role == RoleAgent, "report hosts")
-	}
-	return id.MayAdminister()
-}
-
-// MayControl checks opening a session, and other calls of controllers that name no key.
-func (id Identity) MayControl() error {
-	return id.allowIf(id.Role == RoleController, "act as a controller")
-}
-
-// MaySearch checks searching for hosts.
-func (id Identity) MaySearch() error { return id.allowIf(id.Role == RoleController, "search") }
-
-// MayAdminister checks seeing or changing the cluster as a whole.
-func (id Identity) MayAdminister() error { return id.allowIf(false, "administer the cluster") }
-
-// MayReport checks reporting a host's attributes.
-func (id Identity) MayReport(host string) error {
-	if id.IsOperator() || id.Role == RoleAgent && id.Name == host {
-		return nil
-	}
-	return status.Errorf(codes.PermissionDenied, "%s may not report host %q", id, host)
-}
-
-func (id Identity) allowIf(allowed bool, action string) error {
-	if allowed || id.IsOperator() {
-		return nil
-	}
-	return status.Errorf(codes.PermissionDenied, "%s may not %s", id, action)
-}

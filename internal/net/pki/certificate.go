@@ -39,7 +39,7 @@ func identityURI(id auth.Identity) *url.URL {
 		Scheme:   uriScheme,
 		Host:     string(id.Role),
 		Path:     "/" + id.Name,
-		RawQuery: url.Values{"prefix": id.Prefixes}.Encode(),
+		RawQuery: url.Values{"prefix": id.Prefixes, "read": id.ReadPrefixes}.Encode(),
 	}
 }
 
@@ -50,6 +50,7 @@ func IdentityOf(cert *x509.Certificate) (auth.Identity, error) {
 	}
 	uri := cert.URIs[0]
 	id := auth.Identity{Role: auth.Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Prefixes: uri.Query()["prefix"]}
+	id.ReadPrefixes = uri.Query()["read"]
 	if err := id.Validate(); err != nil {
 		return auth.Identity{}, err
 	}

@@ -14,6 +14,9 @@ import (
 // Gate admits clients to a node's ports, and remembers each connection's certificate so that it can
 // cut those that lose their right to be there.
 type Gate struct {
+	// Refused, if set, hears of each connection whose certificate the authority has issued, and that is turned away.
+	Refused func(identity, from string, cause error)
+
 	keyring *Keyring
 	mu      sync.Mutex
 	open    map[*gatedConn]Proof
@@ -35,7 +38,14 @@ func (g *Gate) Config(protocols ...string) *tls.Config {
 				return nil, errors.New("the connection did not come through the gate")
 			}
 			config := g.keyring.AcceptConfig(protocols...)
-			config.VerifyConnection = func(state tls.ConnectionState) error { return g.admit(conn, state) }
+			config.VerifyConnection = func(state tls.ConnectionState) error {
+				err := g.admit(conn, state)
+				if err != nil && g.Refused != nil && len(state.VerifiedChains) > 0 {
+					id, _ := IdentityOf(state.PeerCertificates[0])
+					g.Refused(id.String(), conn.RemoteAddr().String(), err)
+				}
+				return err
+			}
 			return config, nil
 		},
 	}

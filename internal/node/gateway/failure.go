@@ -94,6 +94,10 @@ func codeError(code wire.Code, detail, key string) error {
 		return explain(kestrelv1.Failure_COMPACTED, "the changes after that revision are no longer kept")
 	case wire.Code_FULL:
 		return explain(kestrelv1.Failure_REFUSED, "the queue or the cell is full")
+	case wire.Code_OVER_QUOTA:
+		refusal := explain(kestrelv1.Failure_REFUSED, "it would pass a quota")
+		refusal.detail.OverQuota = true
+		return refusal
 	case wire.Code_NO_TARGET:
 		return explain(kestrelv1.Failure_REFUSED, "no running controller has that name")
 	case wire.Code_CANCELLED, wire.Code_AFTER_REFUSAL:

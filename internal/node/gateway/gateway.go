@@ -27,6 +27,7 @@ import (
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/node/trail"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
@@ -61,6 +62,8 @@ type Config struct {
 	Renewals Renewals
 	Metrics  prometheus.Registerer
 	Logger   *slog.Logger
+	// Trail, if set, hears what operators do to records.
+	Trail *trail.Trail
 	// Codec is the one that the gRPC server uses.
 	Codec *Codec
 	// Incarnation, if set, tells the cluster from any that it replaces. It never changes once it is known.

@@ -18,10 +18,11 @@ import (
 const secondTry = 0x9e3779b97f4a7c15
 
 func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline time.Time, finish finisher) (*route.Operation, error) {
-	home, err := who.homeToLeave(request.GetKey())
+	check := who.homeToLeave
 	if request.GetTo() != "" {
-		home, err = who.home(request.Key)
+		check = who.home
 	}
+	home, err := check(request.GetKey())
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		body.Retry = request.Retry
 		body.Kind = &wire.Operation_Release{Release: &wire.Release{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences, Unseen: request.Unseen,
-			NoReturn: request.NoReturn, Declined: request.Declined, OwnerOnly: who.MayUseKey(request.Key) != nil,
+			NoReturn: request.NoReturn, Declined: request.Declined, OwnerOnly: !who.Uses(request.Key),
 		}}
 		op := simple(body, home, request.Key, finish)
 		op.Deadline = deadline

@@ -50,7 +50,11 @@ func (m *metrics) observe(kind string, started time.Time, err error) {
 	}
 	outcome := "ok"
 	if err != nil {
-		outcome = strings.ToLower(asFailure(err).detail.Reason.String())
+		failed := asFailure(err).detail
+		outcome = strings.ToLower(failed.Reason.String())
+		if failed.OverQuota {
+			outcome = "over_quota"
+		}
 	}
 	m.operations.WithLabelValues(kind, outcome).Inc()
 	m.durations.WithLabelValues(kind).Observe(time.Since(started).Seconds())

@@ -58,6 +58,9 @@ func (t *task) outcome(f failure) failure {
 // Either way the recipient has one result by the deadline.
 func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, to recipient, held charge) *route.Operation {
 	g.busy.Add(1)
+	if who.IsOperator() {
+		g.noteOperator(who, op)
+	}
 	begun := task{server: g, to: to, held: held, tag: op.Tag, started: time.Now(), retry: op.GetBatch().GetRetry() || op.GetRelease().GetRetry()}
 	if request, isWrite := op.Kind.(*kestrelv1.Operation_Batch); isWrite {
 		return beginWrite(begun, who, request.Batch, deadline)
@@ -102,6 +105,15 @@ func (c caller) home(key string) (string, error) {
 		return "", checkInput(err)
 	}
 	return home, c.MayUseKey(key)
+}
+
+// homeToRead is home for a caller that only reads the key.
+func (c caller) homeToRead(key string) (string, error) {
+	home, err := limits.Home(key)
+	if err != nil {
+		return "", checkInput(err)
+	}
+	return home, c.MayReadKey(key)
 }
 
 // simple is an operation whose result says little more than whether it succeeded.

@@ -52,11 +52,12 @@ func (s *session) mayHold(key string) bool {
 // readableKey returns a key that an identity may read, at a site if it can be and otherwise in the first
 // home that has one. It is empty if there is none.
 func readableKey(id auth.Identity, site string, table *route.Table) string {
+	prefixes := slices.Concat(id.Prefixes, id.ReadPrefixes)
 	keyIn := func(home string) string {
 		if id.IsOperator() {
 			return home + "/-"
 		}
-		for _, prefix := range id.Prefixes {
+		for _, prefix := range prefixes {
 			if names, opened := limits.Opens(prefix, home); opened {
 				return home + "/" + cmp.Or(names, "-")
 			}
@@ -71,7 +72,7 @@ func readableKey(id auth.Identity, site string, table *route.Table) string {
 		return keyIn(slices.Min(known))
 	}
 	// The node may have yet to ask for the homes of a key space or another region.
-	for _, prefix := range id.Prefixes {
+	for _, prefix := range prefixes {
 		if home := limits.FirstHome(prefix); home != "" {
 			return keyIn(home)
 		}
@@ -129,9 +130,8 @@ func (s *session) grant(grant *wire.Grant) *kestrelv1.Grant {
 // homeToLeave is like home for a caller that gives a record up, which its session may do whatever
 // has become of its prefixes. Any token names a session, so the cell must see that it is the owner's.
 func (c caller) homeToLeave(key string) (string, error) {
-	home, err := c.home(key)
-	if home != "" && c.session != 0 {
+	if home, err := limits.Home(key); err == nil && c.session != 0 {
 		return home, c.MayControl()
 	}
-	return home, err
+	return c.home(key)
 }

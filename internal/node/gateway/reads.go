@@ -142,7 +142,7 @@ func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (_ *kes
 	g.busy.Add(1)
 	defer g.busy.Add(-1)
 	who := newCaller(ctx, "")
-	home, err := who.home(request.Key)
+	home, err := who.homeToRead(request.Key)
 	if err != nil {
 		return nil, asFailure(err)
 	}
@@ -182,7 +182,7 @@ func (g *Server) probed(ctx context.Context, public uint64) (cell group.ID, know
 
 // get is Get for an Operate stream, which has a budget of its own for results that wait.
 func (g *Server) get(who caller, key string, deadline time.Time, finish finisher) error {
-	home, err := who.home(key)
+	home, err := who.homeToRead(key)
 	if err != nil {
 		return err
 	}
@@ -215,7 +215,7 @@ func publicRecord(r *wire.Record) *kestrelv1.Record {
 // Locate implements kestrelv1.OwnershipServer.
 func (g *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (*kestrelv1.LocateResponse, error) {
 	who := newCaller(ctx, "")
-	home, err := who.home(request.Key)
+	home, err := who.homeToRead(request.Key)
 	if err != nil {
 		return nil, asFailure(err)
 	}
@@ -245,5 +245,5 @@ func (c caller) prefixHome(prefix string) (string, error) {
 	} else if home == "" {
 		return "", invalidf("prefix %q names no home", prefix)
 	}
-	return home, c.MayUseKey(prefix)
+	return home, c.MayReadKey(prefix)
 }

@@ -62,8 +62,8 @@ func (g *Server) Delete(ctx context.Context, request *kestrelv1.DeleteRequest) (
 // Revoke implements kestrelv1.OwnershipServer.
 func (g *Server) Revoke(ctx context.Context, request *kestrelv1.RevokeRequest) (*kestrelv1.RevokeResponse, error) {
 	who := newCaller(ctx, "")
-	if err := who.MayAdminister(); err != nil {
-		return nil, asFailure(err)
+	if !who.IsOperator() {
+		return nil, asFailure(who.Deny("administer the cluster, and so not revoke %q", request.Key))
 	}
 	home, err := who.home(request.Key)
 	if err != nil {

@@ -25,6 +25,7 @@ const (
 	CellPlaces     = CellSessions * 3 / 2 // Those of all identities. Both grow in a cell with more records than that.
 	MostCellPlaces = 8 * CellPlaces
 	ListRecords    = 1000 // Records in one page of a list.
+	Quotas         = 256  // Of one cluster.
 	MinimumTTL     = 500 * time.Millisecond
 	DefaultTTL     = 1700 * time.Millisecond
 	MaximumTTL     = 10 * time.Second

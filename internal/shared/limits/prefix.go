@@ -1,6 +1,9 @@
 package limits
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // A certificate's prefix names whole homes, and may go on with the beginning of names in them:
 //
@@ -66,4 +69,21 @@ func Lists(prefix, text string) bool {
 		text += FirstHome(prefix)[min(len(text), len(FirstHome(prefix))):]
 	}
 	return Covers(prefix, text+"/")
+}
+
+// CanonicalPrefix checks a prefix, and gives all ways to write it one spelling: "nyc" becomes "nyc/", and "" becomes "*/".
+func CanonicalPrefix(prefix string) (string, error) {
+	switch {
+	case len(prefix) > KeyBytes:
+		return "", fmt.Errorf("prefix is %d bytes; the limit is %d", len(prefix), KeyBytes)
+	case !printable(prefix):
+		return "", fmt.Errorf("prefix %q is not UTF-8 text without control characters", prefix)
+	case strings.HasPrefix(prefix, "/"):
+		return "", fmt.Errorf("prefix %q names no home", prefix)
+	case prefix == "":
+		return AnyHome, nil
+	case strings.Contains(prefix, "/"), strings.HasSuffix(prefix, SpaceSeparator):
+		return prefix, nil
+	}
+	return prefix + "/", nil
 }

@@ -2,6 +2,7 @@
 package quantity
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"strconv"
@@ -55,6 +56,15 @@ func Parse(text string) (Quantity, bool) {
 		return Quantity{value, scale.Unit}, true
 	}
 	return Quantity{value * scale.Value, scale.Unit}, true
+}
+
+// ParseBytes reads a size, such as 4096 or 1.5GiB.
+func ParseBytes(text string) (int64, error) {
+	size, ok := Parse(text)
+	if !ok || size.Unit == Percent || size.Value < 0 || size.Value >= math.MaxInt64 {
+		return 0, fmt.Errorf("%q is not a size such as 4096 or 64MiB", text)
+	}
+	return int64(size.Value), nil
 }
 
 // IsUnit reports whether a word is a unit.

@@ -24,6 +24,7 @@ _ERRORS: dict[str, type[errors.Error]] = {
     "held": errors.Held,
     "invalid": errors.Invalid,
     "not_found": errors.NotFound,
+    "over_quota": errors.OverQuota,
     "refused": errors.Refused,
     "version_mismatch": errors.VersionMismatch,
 }

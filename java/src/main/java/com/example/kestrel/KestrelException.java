@@ -22,6 +22,8 @@ public final class KestrelException extends RuntimeException {
         EXISTS,
         /** The sidecar's certificate does not allow the request. */
         DENIED,
+        /** A new record, or a larger value, would pass an operator's quota. */
+        OVER_QUOTA,
         /** A watch starts before the oldest change that the cell has kept. */
         COMPACTED,
         /** Any other refusal, such as overload, a cell without a majority, or no sidecar. */
