@@ -55,7 +55,8 @@ AUDIT_patience := -seed 701 -rounds 5 $(SMALL) -varied -lasting -overlap 1 -faul
 AUDIT_tenants := -seed 50 -rounds 6 $(SMALL) -whole -quotas -overlap 3 -faults kill,reboot,empty-disk,region,dark-region,controller,drain-site -beside move-home
 AUDIT_languages = -seed 40 -rounds 3 $(SMALL) $(MEMBERS) -lasting -overlap 1 -faults dark-region -beside jvm-pause,sidecar-kill
 AUDIT_sidecars = -seed 41 -rounds 8 $(SMALL) $(MEMBERS) -overlap 3 -faults controller,pause,kill,dark-region,move-home -beside member,sidecar
-SHORT := languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience tenants
+AUDIT_evacuation := -seed 50 -rounds 5 $(SMALL) -whole -overlap 2 -faults kill,pause,reboot,controller,dark-region,move-home -beside drain-region,retire-pool
+SHORT := evacuation languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience tenants
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home

@@ -131,7 +131,7 @@ func (x RegionStatus_Heirs) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionStatus_Heirs.Descriptor instead.
 func (RegionStatus_Heirs) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type SiteStatus_Reach int32
@@ -181,7 +181,7 @@ func (x SiteStatus_Reach) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Reach.Descriptor instead.
 func (SiteStatus_Reach) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type SiteStatus_Duty int32
@@ -230,7 +230,7 @@ func (x SiteStatus_Duty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Duty.Descriptor instead.
 func (SiteStatus_Duty) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 1}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 1}
 }
 
 type SiteStatus_Path int32
@@ -283,7 +283,7 @@ func (x SiteStatus_Path) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Path.Descriptor instead.
 func (SiteStatus_Path) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 2}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 2}
 }
 
 type GroupStatus_Kind int32
@@ -335,7 +335,7 @@ func (x GroupStatus_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupStatus_Kind.Descriptor instead.
 func (GroupStatus_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type VouchSiteRequest struct {
@@ -447,7 +447,11 @@ func (x *Progress) GetReversed() bool {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A region whose every site is probed. In a large fleet the others are only sampled.
-	Region        string `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// Asks for StatusResponse.stop: whether these sites and regions can be switched off together.
+	Stop []string `protobuf:"bytes,120,rep,name=stop,proto3" json:"stop,omitempty"`
+	// They will only be restarted, in order: each hands over what it leads, and is soon back.
+	Restart       bool `protobuf:"varint,121,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +493,20 @@ func (x *StatusRequest) GetRegion() string {
 	return ""
 }
 
+func (x *StatusRequest) GetStop() []string {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+func (x *StatusRequest) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -512,6 +530,7 @@ type StatusResponse struct {
 	Failovers     []*Failover    `protobuf:"bytes,11,rep,name=failovers,proto3" json:"failovers,omitempty"`
 	Pools         []*PoolStatus  `protobuf:"bytes,12,rep,name=pools,proto3" json:"pools,omitempty"`
 	Quotas        []*QuotaStatus `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Stop          *StopVerdict   `protobuf:"bytes,120,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +656,67 @@ func (x *StatusResponse) GetQuotas() []*QuotaStatus {
 	return nil
 }
 
+func (x *StatusResponse) GetStop() *StopVerdict {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// StopVerdict holds for the moment of the look. It reserves nothing.
+type StopVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Safe  bool                   `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
+	// Why it is not, in sentences.
+	Obstacles     []string `protobuf:"bytes,2,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopVerdict) Reset() {
+	*x = StopVerdict{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopVerdict) ProtoMessage() {}
+
+func (x *StopVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopVerdict.ProtoReflect.Descriptor instead.
+func (*StopVerdict) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StopVerdict) GetSafe() bool {
+	if x != nil {
+		return x.Safe
+	}
+	return false
+}
+
+func (x *StopVerdict) GetObstacles() []string {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
 type RegionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -661,7 +741,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +753,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +766,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -778,7 +858,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +870,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +883,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -899,7 +979,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +991,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1004,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1072,7 +1152,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1164,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1177,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Incident) GetSeenAt() string {
@@ -1133,7 +1213,7 @@ type FailoversRequest struct {
 
 func (x *FailoversRequest) Reset() {
 	*x = FailoversRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1225,7 @@ func (x *FailoversRequest) String() string {
 func (*FailoversRequest) ProtoMessage() {}
 
 func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1238,7 @@ func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
 func (*FailoversRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FailoversRequest) GetLimit() uint32 {
@@ -1187,7 +1267,7 @@ type FailoversResponse struct {
 
 func (x *FailoversResponse) Reset() {
 	*x = FailoversResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1279,7 @@ func (x *FailoversResponse) String() string {
 func (*FailoversResponse) ProtoMessage() {}
 
 func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1292,7 @@ func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
 func (*FailoversResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FailoversResponse) GetFailovers() []*Failover {
@@ -1257,7 +1337,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1349,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1362,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Failover) GetAt() string {
@@ -1370,7 +1450,7 @@ type ControllersRequest struct {
 
 func (x *ControllersRequest) Reset() {
 	*x = ControllersRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1462,7 @@ func (x *ControllersRequest) String() string {
 func (*ControllersRequest) ProtoMessage() {}
 
 func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1475,7 @@ func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersRequest.ProtoReflect.Descriptor instead.
 func (*ControllersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ControllersResponse struct {
@@ -1411,7 +1491,7 @@ type ControllersResponse struct {
 
 func (x *ControllersResponse) Reset() {
 	*x = ControllersResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1503,7 @@ func (x *ControllersResponse) String() string {
 func (*ControllersResponse) ProtoMessage() {}
 
 func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1516,7 @@ func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersResponse.ProtoReflect.Descriptor instead.
 func (*ControllersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControllersResponse) GetControllers() []*ControllerStatus {
@@ -1477,7 +1557,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1569,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1582,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1576,7 +1656,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1668,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1681,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -1653,7 +1733,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1745,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1758,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Quota) GetPrefix() string {
@@ -1714,7 +1794,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1806,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1819,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -1772,7 +1852,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1864,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1877,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QuotaStatus) GetQuota() *Quota {
@@ -1856,7 +1936,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1948,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1961,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -1916,7 +1996,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2008,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2021,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -1972,7 +2052,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2064,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2077,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -2021,6 +2101,130 @@ func (x *DrainSiteRequest) GetWatch() bool {
 	return false
 }
 
+type DrainRegionRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// Puts back in service the sites that were drained with the region, and not by name.
+	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	// As in DrainSiteRequest.
+	Watch         bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainRegionRequest) Reset() {
+	*x = DrainRegionRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRegionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRegionRequest) ProtoMessage() {}
+
+func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRegionRequest.ProtoReflect.Descriptor instead.
+func (*DrainRegionRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DrainRegionRequest) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *DrainRegionRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+func (x *DrainRegionRequest) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
+}
+
+type RetirePoolRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	// Go ahead although the pool has controllers. They keep what they hold.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Set after the first success. A controller that has started since then makes the answer `reversed`, and no refusal.
+	Begun         bool `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetirePoolRequest) Reset() {
+	*x = RetirePoolRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetirePoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetirePoolRequest) ProtoMessage() {}
+
+func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetirePoolRequest.ProtoReflect.Descriptor instead.
+func (*RetirePoolRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RetirePoolRequest) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *RetirePoolRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *RetirePoolRequest) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
 type RetireSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -2036,7 +2240,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2252,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2265,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -2107,7 +2311,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2323,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2336,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -2176,7 +2380,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2392,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2405,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -2236,7 +2440,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2452,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2465,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -2289,7 +2493,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2505,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2518,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -2342,7 +2546,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2558,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2571,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -2395,9 +2599,11 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\bProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
-	"\breversed\x18\x03 \x01(\bR\breversed\"'\n" +
+	"\breversed\x18\x03 \x01(\bR\breversed\"U\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\tR\x06region\"\xf5\x04\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04stop\x18x \x03(\tR\x04stop\x12\x18\n" +
+	"\arestart\x18y \x01(\bR\arestart\"\xa2\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x129\n" +
@@ -2412,12 +2618,16 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x14.kestrel.v1.IncidentR\tincidents\x122\n" +
 	"\tfailovers\x18\v \x03(\v2\x14.kestrel.v1.FailoverR\tfailovers\x12,\n" +
 	"\x05pools\x18\f \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\x120\n" +
-	"\x06quotas\x18\x8c\x01 \x03(\v2\x17.kestrel.v1.QuotaStatusR\x06quotas\"E\n" +
+	"\x06quotas\x18\x8c\x01 \x03(\v2\x17.kestrel.v1.QuotaStatusR\x06quotas\x12+\n" +
+	"\x04stop\x18x \x01(\v2\x17.kestrel.v1.StopVerdictR\x04stop\"E\n" +
 	"\x06Health\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aHEALTHY\x10\x01\x12\f\n" +
 	"\bDEGRADED\x10\x02\x12\x0f\n" +
-	"\vUNAVAILABLE\x10\x03\"\x8a\x03\n" +
+	"\vUNAVAILABLE\x10\x03\"?\n" +
+	"\vStopVerdict\x12\x12\n" +
+	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\x8a\x03\n" +
 	"\fRegionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\tR\x06quorum\x12\x1a\n" +
@@ -2565,7 +2775,15 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x10DrainSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x14\n" +
-	"\x05watch\x18\x03 \x01(\bR\x05watch\"l\n" +
+	"\x05watch\x18\x03 \x01(\bR\x05watch\"V\n" +
+	"\x12DrainRegionRequest\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x14\n" +
+	"\x05watch\x18\x03 \x01(\bR\x05watch\"S\n" +
+	"\x11RetirePoolRequest\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\bR\x05begun\"l\n" +
 	"\x11RetireSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
@@ -2588,13 +2806,16 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"6\n" +
 	"\x10MoveHomeResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to2\xca\x06\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to2\xd2\a\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12H\n" +
 	"\tFailovers\x12\x1c.kestrel.v1.FailoversRequest\x1a\x1d.kestrel.v1.FailoversResponse\x12N\n" +
 	"\vControllers\x12\x1e.kestrel.v1.ControllersRequest\x1a\x1f.kestrel.v1.ControllersResponse\x12T\n" +
 	"\rApplyTopology\x12 .kestrel.v1.ApplyTopologyRequest\x1a!.kestrel.v1.ApplyTopologyResponse\x12?\n" +
-	"\tDrainSite\x12\x1c.kestrel.v1.DrainSiteRequest\x1a\x14.kestrel.v1.Progress\x12A\n" +
+	"\tDrainSite\x12\x1c.kestrel.v1.DrainSiteRequest\x1a\x14.kestrel.v1.Progress\x12C\n" +
+	"\vDrainRegion\x12\x1e.kestrel.v1.DrainRegionRequest\x1a\x14.kestrel.v1.Progress\x12A\n" +
+	"\n" +
+	"RetirePool\x12\x1d.kestrel.v1.RetirePoolRequest\x1a\x14.kestrel.v1.Progress\x12A\n" +
 	"\n" +
 	"RetireSite\x12\x1d.kestrel.v1.RetireSiteRequest\x1a\x14.kestrel.v1.Progress\x12E\n" +
 	"\fRetireRegion\x12\x1f.kestrel.v1.RetireRegionRequest\x1a\x14.kestrel.v1.Progress\x12;\n" +
@@ -2618,7 +2839,7 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),    // 0: kestrel.v1.StatusResponse.Health
 	(RegionStatus_Heirs)(0),       // 1: kestrel.v1.RegionStatus.Heirs
@@ -2630,78 +2851,86 @@ var file_kestrel_v1_admin_proto_goTypes = []any{
 	(*Progress)(nil),              // 7: kestrel.v1.Progress
 	(*StatusRequest)(nil),         // 8: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),        // 9: kestrel.v1.StatusResponse
-	(*RegionStatus)(nil),          // 10: kestrel.v1.RegionStatus
-	(*SiteStatus)(nil),            // 11: kestrel.v1.SiteStatus
-	(*GroupStatus)(nil),           // 12: kestrel.v1.GroupStatus
-	(*Incident)(nil),              // 13: kestrel.v1.Incident
-	(*FailoversRequest)(nil),      // 14: kestrel.v1.FailoversRequest
-	(*FailoversResponse)(nil),     // 15: kestrel.v1.FailoversResponse
-	(*Failover)(nil),              // 16: kestrel.v1.Failover
-	(*ControllersRequest)(nil),    // 17: kestrel.v1.ControllersRequest
-	(*ControllersResponse)(nil),   // 18: kestrel.v1.ControllersResponse
-	(*ControllerStatus)(nil),      // 19: kestrel.v1.ControllerStatus
-	(*PoolStatus)(nil),            // 20: kestrel.v1.PoolStatus
-	(*Quota)(nil),                 // 21: kestrel.v1.Quota
-	(*SetQuotaRequest)(nil),       // 22: kestrel.v1.SetQuotaRequest
-	(*QuotaStatus)(nil),           // 23: kestrel.v1.QuotaStatus
-	(*ApplyTopologyRequest)(nil),  // 24: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil), // 25: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),      // 26: kestrel.v1.DrainSiteRequest
-	(*RetireSiteRequest)(nil),     // 27: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),   // 28: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),        // 29: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),     // 30: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),       // 31: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),      // 32: kestrel.v1.MoveHomeResponse
+	(*StopVerdict)(nil),           // 10: kestrel.v1.StopVerdict
+	(*RegionStatus)(nil),          // 11: kestrel.v1.RegionStatus
+	(*SiteStatus)(nil),            // 12: kestrel.v1.SiteStatus
+	(*GroupStatus)(nil),           // 13: kestrel.v1.GroupStatus
+	(*Incident)(nil),              // 14: kestrel.v1.Incident
+	(*FailoversRequest)(nil),      // 15: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),     // 16: kestrel.v1.FailoversResponse
+	(*Failover)(nil),              // 17: kestrel.v1.Failover
+	(*ControllersRequest)(nil),    // 18: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),   // 19: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),      // 20: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),            // 21: kestrel.v1.PoolStatus
+	(*Quota)(nil),                 // 22: kestrel.v1.Quota
+	(*SetQuotaRequest)(nil),       // 23: kestrel.v1.SetQuotaRequest
+	(*QuotaStatus)(nil),           // 24: kestrel.v1.QuotaStatus
+	(*ApplyTopologyRequest)(nil),  // 25: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil), // 26: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),      // 27: kestrel.v1.DrainSiteRequest
+	(*DrainRegionRequest)(nil),    // 28: kestrel.v1.DrainRegionRequest
+	(*RetirePoolRequest)(nil),     // 29: kestrel.v1.RetirePoolRequest
+	(*RetireSiteRequest)(nil),     // 30: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),   // 31: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),        // 32: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),     // 33: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),       // 34: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),      // 35: kestrel.v1.MoveHomeResponse
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
-	10, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
-	12, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
-	13, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
-	16, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
-	20, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
-	23, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
-	11, // 7: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
-	1,  // 8: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
-	2,  // 9: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
-	3,  // 10: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
-	4,  // 11: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
-	5,  // 12: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	16, // 13: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
-	19, // 14: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
-	20, // 15: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
-	21, // 16: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
-	21, // 17: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
-	8,  // 18: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	14, // 19: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	17, // 20: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	24, // 21: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	26, // 22: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	27, // 23: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	28, // 24: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	29, // 25: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	30, // 26: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	31, // 27: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	6,  // 28: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
-	22, // 29: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
-	9,  // 30: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	15, // 31: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	18, // 32: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	25, // 33: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	7,  // 34: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	7,  // 35: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	7,  // 36: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	7,  // 37: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	7,  // 38: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	32, // 39: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	7,  // 40: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
-	7,  // 41: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
+	13, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
+	14, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
+	17, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
+	21, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
+	24, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
+	10, // 7: kestrel.v1.StatusResponse.stop:type_name -> kestrel.v1.StopVerdict
+	12, // 8: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
+	1,  // 9: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
+	2,  // 10: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
+	3,  // 11: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
+	4,  // 12: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
+	5,  // 13: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
+	17, // 14: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	20, // 15: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	21, // 16: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	22, // 17: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
+	22, // 18: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
+	8,  // 19: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	15, // 20: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	18, // 21: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	25, // 22: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	27, // 23: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	28, // 24: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
+	29, // 25: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
+	30, // 26: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	31, // 27: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	32, // 28: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	33, // 29: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	34, // 30: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	6,  // 31: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	23, // 32: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
+	9,  // 33: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	16, // 34: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	19, // 35: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	26, // 36: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	7,  // 37: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	7,  // 38: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
+	7,  // 39: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
+	7,  // 40: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	7,  // 41: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	7,  // 42: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	7,  // 43: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	35, // 44: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	7,  // 45: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	7,  // 46: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
+	33, // [33:47] is the sub-list for method output_type
+	19, // [19:33] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_admin_proto_init() }
@@ -2709,15 +2938,15 @@ func file_kestrel_v1_admin_proto_init() {
 	if File_kestrel_v1_admin_proto != nil {
 		return
 	}
-	file_kestrel_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

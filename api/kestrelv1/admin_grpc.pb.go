@@ -26,6 +26,8 @@ const (
 	Admin_Controllers_FullMethodName   = "/kestrel.v1.Admin/Controllers"
 	Admin_ApplyTopology_FullMethodName = "/kestrel.v1.Admin/ApplyTopology"
 	Admin_DrainSite_FullMethodName     = "/kestrel.v1.Admin/DrainSite"
+	Admin_DrainRegion_FullMethodName   = "/kestrel.v1.Admin/DrainRegion"
+	Admin_RetirePool_FullMethodName    = "/kestrel.v1.Admin/RetirePool"
 	Admin_RetireSite_FullMethodName    = "/kestrel.v1.Admin/RetireSite"
 	Admin_RetireRegion_FullMethodName  = "/kestrel.v1.Admin/RetireRegion"
 	Admin_AddHome_FullMethodName       = "/kestrel.v1.Admin/AddHome"
@@ -54,6 +56,10 @@ type AdminClient interface {
 	ApplyTopology(ctx context.Context, in *ApplyTopologyRequest, opts ...grpc.CallOption) (*ApplyTopologyResponse, error)
 	// DrainSite moves a site's replicas elsewhere. Ownership.Drain does so for its controllers' records.
 	DrainSite(ctx context.Context, in *DrainSiteRequest, opts ...grpc.CallOption) (*Progress, error)
+	// DrainRegion drains all of a region's sites in one step: their replicas, leaderships and controllers' records.
+	DrainRegion(ctx context.Context, in *DrainRegionRequest, opts ...grpc.CallOption) (*Progress, error)
+	// RetirePool frees the records that wait for an heir of a pool, and keeps their values. Each call frees some: repeat it until it is done.
+	RetirePool(ctx context.Context, in *RetirePoolRequest, opts ...grpc.CallOption) (*Progress, error)
 	// RetireSite drains a site and then forgets it. Its home stays. Once done, the answer is NOT_FOUND.
 	RetireSite(ctx context.Context, in *RetireSiteRequest, opts ...grpc.CallOption) (*Progress, error)
 	// RetireRegion hands a region's cells to another, and forgets the region once it holds no replicas.
@@ -122,6 +128,26 @@ func (c *adminClient) DrainSite(ctx context.Context, in *DrainSiteRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Progress)
 	err := c.cc.Invoke(ctx, Admin_DrainSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) DrainRegion(ctx context.Context, in *DrainRegionRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_DrainRegion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RetirePool(ctx context.Context, in *RetirePoolRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_RetirePool_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -217,6 +243,10 @@ type AdminServer interface {
 	ApplyTopology(context.Context, *ApplyTopologyRequest) (*ApplyTopologyResponse, error)
 	// DrainSite moves a site's replicas elsewhere. Ownership.Drain does so for its controllers' records.
 	DrainSite(context.Context, *DrainSiteRequest) (*Progress, error)
+	// DrainRegion drains all of a region's sites in one step: their replicas, leaderships and controllers' records.
+	DrainRegion(context.Context, *DrainRegionRequest) (*Progress, error)
+	// RetirePool frees the records that wait for an heir of a pool, and keeps their values. Each call frees some: repeat it until it is done.
+	RetirePool(context.Context, *RetirePoolRequest) (*Progress, error)
 	// RetireSite drains a site and then forgets it. Its home stays. Once done, the answer is NOT_FOUND.
 	RetireSite(context.Context, *RetireSiteRequest) (*Progress, error)
 	// RetireRegion hands a region's cells to another, and forgets the region once it holds no replicas.
@@ -255,6 +285,12 @@ func (UnimplementedAdminServer) ApplyTopology(context.Context, *ApplyTopologyReq
 }
 func (UnimplementedAdminServer) DrainSite(context.Context, *DrainSiteRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainSite not implemented")
+}
+func (UnimplementedAdminServer) DrainRegion(context.Context, *DrainRegionRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainRegion not implemented")
+}
+func (UnimplementedAdminServer) RetirePool(context.Context, *RetirePoolRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetirePool not implemented")
 }
 func (UnimplementedAdminServer) RetireSite(context.Context, *RetireSiteRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireSite not implemented")
@@ -384,6 +420,42 @@ func _Admin_DrainSite_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).DrainSite(ctx, req.(*DrainSiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_DrainRegion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainRegionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).DrainRegion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_DrainRegion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).DrainRegion(ctx, req.(*DrainRegionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RetirePool_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetirePoolRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RetirePool(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RetirePool_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RetirePool(ctx, req.(*RetirePoolRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -540,6 +612,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DrainSite",
 			Handler:    _Admin_DrainSite_Handler,
+		},
+		{
+			MethodName: "DrainRegion",
+			Handler:    _Admin_DrainRegion_Handler,
+		},
+		{
+			MethodName: "RetirePool",
+			Handler:    _Admin_RetirePool_Handler,
 		},
 		{
 			MethodName: "RetireSite",

@@ -47,6 +47,8 @@ var faults = map[string]struct {
 	"move-home":       {5, false, (*round).moveHomes},
 	"drain":           {1, false, (*round).drainController},
 	"drain-site":      {1, false, (*round).drainSite},
+	"drain-region":    {0, false, (*round).drainRegion},
+	"retire-pool":     {0, false, (*round).retirePool},
 	"stutter":         {0, false, (*round).stutter},
 	"neighbour":       {0, true, (*round).stopNeighbour},
 	"follower-link":   {0, true, func(o *round) { o.cutOneLink(o.inLine(o.cell())[1:]) }},

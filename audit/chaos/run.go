@@ -219,6 +219,9 @@ func (r *run) addHomes() bool {
 			requests = append(requests, &kestrelv1.AddHomeRequest{Home: greedyHome(region.Name), Region: region.Name})
 		}
 	}
+	if r.draws("retire-pool") {
+		requests = append(requests, &kestrelv1.AddHomeRequest{Home: stopped, Region: r.cluster.Sites[0].Region})
+	}
 	for _, request := range requests {
 		ctx, cancel := context.WithTimeout(r.ctx, recoveryLimit)
 		_, err := r.admin.AddHome(ctx, request)

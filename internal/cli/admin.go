@@ -31,7 +31,7 @@ func adminCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(applyCommand(), drainSiteCommand(), retireSiteCommand(), retireRegionCommand(), addHomeCommand(), addSpaceCommand(), growCommand(), moveHomeCommand())
-	command.AddCommand(recoverCellCommand(), openHomeCommand(), vouchCommand(), quotaCommand())
+	command.AddCommand(recoverCellCommand(), openHomeCommand(), vouchCommand(), quotaCommand(), retirePoolCommand())
 	return command
 }
 
@@ -166,15 +166,37 @@ func applyCommand() *cobra.Command {
 }
 
 func drainSiteCommand() *cobra.Command {
-	var undo bool
+	request := &kestrelv1.DrainRegionRequest{}
 	command := changeCommand(&cobra.Command{
-		Use:   "drain SITE",
-		Short: "Move a site's replicas, and its controllers' records, elsewhere",
+		Use:   "drain {SITE | --region REGION}",
+		Short: "Move the replicas, leaders and controllers' records of a site or a region elsewhere",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c change, args []string) error {
+		if (len(args) == 0) == (request.Region == "") {
+			return usagef("name either a site or a --region")
+		}
+		if len(args) == 1 {
+			return c.drainSite(ctx, args[0], request.Undo)
+		}
+		return c.begin(ctx, "region "+request.Region+" has been retired", &request.Watch,
+			func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.DrainRegion(ctx, request) })
+	})
+	command.Flags().StringVar(&request.Region, "region", "", "drain all the sites of this `region` at once")
+	command.Flags().BoolVar(&request.Undo, "undo", false, "put it back in service")
+	return command
+}
+
+func retirePoolCommand() *cobra.Command {
+	request := &kestrelv1.RetirePoolRequest{}
+	command := changeCommand(&cobra.Command{
+		Use:   "retire-pool POOL",
+		Short: "Free the records that wait for a stopped application; their values stay",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error {
-		return c.drainSite(ctx, args[0], undo)
+		request.Pool = args[0]
+		return c.begin(ctx, "", &request.Begun, func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.RetirePool(ctx, request) })
 	})
-	command.Flags().BoolVar(&undo, "undo", false, "put the site back in service")
+	command.Flags().BoolVar(&request.Force, "force", false, "go ahead although the pool has controllers; they keep what they hold")
 	return command
 }
 

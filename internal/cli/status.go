@@ -23,11 +23,14 @@ func init() { commands = append(commands, statusCommand) }
 // The exit codes of a status that is checked.
 var healthCodes = map[kestrelv1.StatusResponse_Health]int{kestrelv1.StatusResponse_DEGRADED: 7, kestrelv1.StatusResponse_UNAVAILABLE: 8}
 
+// exitUnsafe says that some sites should not be stopped now.
+const exitUnsafe = 9
+
 // statusPause is the time between two looks of a status that waits.
 const statusPause = 500 * time.Millisecond
 
 func statusCommand() *cobra.Command {
-	var region string
+	request := &kestrelv1.StatusRequest{}
 	var all, check bool
 	var wait time.Duration
 	command := clientCommand(&cobra.Command{
@@ -38,40 +41,71 @@ func statusCommand() *cobra.Command {
 		if wait < 0 {
 			return usagef("--wait takes a time of 0 or more, not %v", wait)
 		}
-		status, err := c.awaitHealth(ctx, region, time.Now().Add(wait))
+		flags := c.command.Flags()
+		request.Restart = flags.Changed("safe-to-restart")
+		if len(request.Stop) == 0 && (request.Restart || flags.Changed("safe-to-stop")) {
+			return usagef("name the sites or regions that are to stop")
+		}
+		status, err := c.awaitStatus(ctx, request, time.Now().Add(wait))
 		if err != nil {
 			return err
 		}
+		if len(request.Stop) > 0 {
+			return c.printStopVerdict(request, status)
+		}
 		var text strings.Builder
-		writeStatus(&text, status, region, all)
+		writeStatus(&text, status, request.Region, all)
 		if err := c.printMessage(status, "%s", strings.TrimRight(text.String(), "\n")); err != nil {
 			return err
 		}
-		if code := healthCodes[status.Health]; code != 0 && (check || c.command.Flags().Changed("wait")) {
+		if code := healthCodes[status.Health]; code != 0 && (check || flags.Changed("wait")) {
 			return codedError{code, fmt.Errorf("the cluster is %s", lower(status.Health))}
 		}
 		return nil
 	})
-	command.Flags().StringVar(&region, "region", "", "probe and list every site of this region, and list only its groups")
-	command.Flags().BoolVar(&all, "all", false, "in a large fleet, list every group and not only those worst off")
-	command.Flags().BoolVar(&check, "check", false, "exit with 7 if the cluster is degraded, and with 8 if it is unavailable")
-	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for the cluster to be healthy, then exit as with --check")
+	flags := command.Flags()
+	flags.StringVar(&request.Region, "region", "", "probe and list every site of this region, and list only its groups")
+	flags.BoolVar(&all, "all", false, "in a large fleet, list every group and not only those worst off")
+	flags.BoolVar(&check, "check", false, "exit with 7 if the cluster is degraded, and with 8 if it is unavailable")
+	flags.DurationVar(&wait, "wait", 0, "wait up to this long for the cluster to be healthy, then exit as with --check; or for a stop to be safe")
+	flags.StringSliceVar(&request.Stop, "safe-to-stop", nil, "exit with 9 unless these `sites or regions` can be switched off together, with no election or failover")
+	flags.StringSliceVar(&request.Stop, "safe-to-restart", nil, "exit with 9 unless every group keeps its majority while these `sites or regions` restart together")
+	command.MarkFlagsMutuallyExclusive("safe-to-stop", "safe-to-restart", "check")
 	return command
 }
 
-// awaitHealth returns the first status that is healthy, or else the last by the deadline. It outwaits
-// a node that is starting, but not a request that is wrong.
-func (c *connection) awaitHealth(ctx context.Context, region string, deadline time.Time) (*kestrelv1.StatusResponse, error) {
+// awaitStatus returns the first status that is healthy, or that says that the stop is safe, or else the last by the
+// deadline. It outwaits a node that is starting, but not a request that is wrong.
+func (c *connection) awaitStatus(ctx context.Context, request *kestrelv1.StatusRequest, deadline time.Time) (*kestrelv1.StatusResponse, error) {
 	for {
 		look, cancel := context.WithTimeout(ctx, c.timeout)
-		status, err := kestrelv1.NewAdminClient(c.Conn()).Status(look, &kestrelv1.StatusRequest{Region: region})
+		status, err := kestrelv1.NewAdminClient(c.Conn()).Status(look, request)
 		cancel()
 		read := client.ReadError(err)
 		hopeless := errors.Is(read, client.ErrNotFound) || errors.Is(read, client.ErrInvalid) || errors.Is(read, client.ErrDenied)
-		if status.GetHealth() == kestrelv1.StatusResponse_HEALTHY || hopeless || !time.Now().Before(deadline) || !sleep.For(ctx, statusPause) {
+		reached := status.GetHealth() == kestrelv1.StatusResponse_HEALTHY
+		if len(request.Stop) > 0 {
+			reached = status.GetStop().GetSafe()
+		}
+		if reached || hopeless || !time.Now().Before(deadline) || !sleep.For(ctx, statusPause) {
 			return status, err
 		}
 	}
+}
+
+func (c *connection) printStopVerdict(request *kestrelv1.StatusRequest, status *kestrelv1.StatusResponse) error {
+	what := "stop " + strings.Join(request.Stop, ", ")
+	if request.Restart {
+		what = "restart " + strings.Join(request.Stop, ", ")
+	}
+	if status.GetStop().GetSafe() {
+		return c.printMessage(status, "It is safe to %s.", what)
+	}
+	lines := append([]string{"As seen from " + status.Site + ":"}, status.GetStop().GetObstacles()...)
+	if err := c.printMessage(status, "%s", strings.Join(lines, "\n! ")); err != nil {
+		return err
+	}
+	return codedError{exitUnsafe, fmt.Errorf("it is not safe to %s", what)}
 }
 
 func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, all bool) {

@@ -103,6 +103,7 @@ func (n *Node) followMaps() {
 	atlas := n.Maps.Atlas()
 	n.membership.learn(atlas.Root().GetIncarnation())
 	n.takeTopology(atlas)
+	n.drained.Store(new(atlas.DrainedSites()))
 	n.Maps.Route()
 }
 

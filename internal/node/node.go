@@ -89,6 +89,7 @@ type Node struct {
 	origin     origin
 	mapped     mappedFleet
 	topology   atomic.Pointer[topology.Topology]
+	drained    atomic.Pointer[map[string]bool]
 }
 
 // ErrClusterStops is a cause for ending Run's context. It says that there is no other node to send

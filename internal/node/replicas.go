@@ -25,7 +25,7 @@ func (n *Node) startReplicas() (err error) {
 		Mapped:    func(id group.ID) *wire.Quorum { return n.Maps.Atlas().Quorum(id) },
 		Quotas:    func() *wire.Quotas { return n.Maps.Atlas().Root().GetQuotas() },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, Founds: n.genesis.Awaits, LeastVoters: n.origin.leastVoters,
-		Submit: n.Caller.Submit, Backlog: n.transport.Backlog,
+		Submit: n.Caller.Submit, Backlog: n.transport.Backlog, Drained: n.isDrained,
 	})
 	if err != nil {
 		return err
@@ -75,3 +75,5 @@ func (h *heldNetwork) Handle(kind transport.Kind, handler transport.Handler) {
 func (n *Node) retired(id group.ID) bool {
 	return n.Routes.Retired(id) || directory.Region(n.Maps.Atlas().Root(), id).GetState() == wire.RegionEntry_RETIRED
 }
+
+func (n *Node) isDrained(site string) bool { return (*n.drained.Load())[site] }

@@ -198,7 +198,7 @@ func (x MoveStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveStep_Step.Descriptor instead.
 func (MoveStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{16, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Grant_Kind int32
@@ -250,7 +250,7 @@ func (x Grant_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Grant_Kind.Descriptor instead.
 func (Grant_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{19, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Event_Kind int32
@@ -300,7 +300,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type HomeState_Phase int32
@@ -355,7 +355,7 @@ func (x HomeState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HomeState_Phase.Descriptor instead.
 func (HomeState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Command is the body of a request that changes a cell. The reply's body is a Results.
@@ -504,6 +504,7 @@ type Operation struct {
 	//	*Operation_CopyDrains
 	//	*Operation_Touch
 	//	*Operation_AmendHosts
+	//	*Operation_RetirePool
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
@@ -721,6 +722,15 @@ func (x *Operation) GetAmendHosts() *hostwire.AmendHosts {
 	return nil
 }
 
+func (x *Operation) GetRetirePool() *RetirePool {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RetirePool); ok {
+			return x.RetirePool
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
@@ -799,6 +809,10 @@ type Operation_AmendHosts struct {
 	AmendHosts *hostwire.AmendHosts `protobuf:"bytes,70,opt,name=amend_hosts,json=amendHosts,proto3,oneof"`
 }
 
+type Operation_RetirePool struct {
+	RetirePool *RetirePool `protobuf:"bytes,120,opt,name=retire_pool,json=retirePool,proto3,oneof"`
+}
+
 func (*Operation_Write) isOperation_Kind() {}
 
 func (*Operation_Acquire) isOperation_Kind() {}
@@ -828,6 +842,8 @@ func (*Operation_CopyDrains) isOperation_Kind() {}
 func (*Operation_Touch) isOperation_Kind() {}
 
 func (*Operation_AmendHosts) isOperation_Kind() {}
+
+func (*Operation_RetirePool) isOperation_Kind() {}
 
 // Write changes records of one home, each at most once, all or none.
 type Write struct {
@@ -1762,7 +1778,9 @@ type Drain struct {
 	Call    uint64 `protobuf:"fixed64,8,opt,name=call,proto3" json:"call,omitempty"`
 	Attempt uint32 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// From the steward: the cell's `duty_orders` before it read the map, plus one. After a later order it changes nothing.
-	BeforeOrder   uint64 `protobuf:"varint,10,opt,name=before_order,json=beforeOrder,proto3" json:"before_order,omitempty"`
+	BeforeOrder uint64 `protobuf:"varint,10,opt,name=before_order,json=beforeOrder,proto3" json:"before_order,omitempty"`
+	// With off_duty, and in place of `site`: several at once, so that none inherits from another.
+	Sites         []string `protobuf:"bytes,120,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1867,6 +1885,67 @@ func (x *Drain) GetBeforeOrder() uint64 {
 	return 0
 }
 
+func (x *Drain) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// RetirePool frees some of a pool's orphans. Result.count is how many more may wait.
+type RetirePool struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	// Without it, the answer is HELD while a controller of the pool is attached.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetirePool) Reset() {
+	*x = RetirePool{}
+	mi := &file_wire_cell_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetirePool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetirePool) ProtoMessage() {}
+
+func (x *RetirePool) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetirePool.ProtoReflect.Descriptor instead.
+func (*RetirePool) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RetirePool) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *RetirePool) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 // CopyDrains gives a cell that is being founded the drains of an older one. Only the first counts, and
 // none once the cell has had a drain of its own.
 type CopyDrains struct {
@@ -1879,7 +1958,7 @@ type CopyDrains struct {
 
 func (x *CopyDrains) Reset() {
 	*x = CopyDrains{}
-	mi := &file_wire_cell_proto_msgTypes[13]
+	mi := &file_wire_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1970,7 @@ func (x *CopyDrains) String() string {
 func (*CopyDrains) ProtoMessage() {}
 
 func (x *CopyDrains) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[13]
+	mi := &file_wire_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1983,7 @@ func (x *CopyDrains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDrains.ProtoReflect.Descriptor instead.
 func (*CopyDrains) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{13}
+	return file_wire_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyDrains) GetDrains() []*Drain {
@@ -1926,7 +2005,7 @@ type AddHome struct {
 
 func (x *AddHome) Reset() {
 	*x = AddHome{}
-	mi := &file_wire_cell_proto_msgTypes[14]
+	mi := &file_wire_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2017,7 @@ func (x *AddHome) String() string {
 func (*AddHome) ProtoMessage() {}
 
 func (x *AddHome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[14]
+	mi := &file_wire_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2030,7 @@ func (x *AddHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHome.ProtoReflect.Descriptor instead.
 func (*AddHome) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{14}
+	return file_wire_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddHome) GetHome() string {
@@ -1978,7 +2057,7 @@ type RaiseFences struct {
 
 func (x *RaiseFences) Reset() {
 	*x = RaiseFences{}
-	mi := &file_wire_cell_proto_msgTypes[15]
+	mi := &file_wire_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2069,7 @@ func (x *RaiseFences) String() string {
 func (*RaiseFences) ProtoMessage() {}
 
 func (x *RaiseFences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[15]
+	mi := &file_wire_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2082,7 @@ func (x *RaiseFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFences.ProtoReflect.Descriptor instead.
 func (*RaiseFences) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{15}
+	return file_wire_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseFences) GetFloor() uint64 {
@@ -2032,7 +2111,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_wire_cell_proto_msgTypes[16]
+	mi := &file_wire_cell_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2123,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[16]
+	mi := &file_wire_cell_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2136,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{16}
+	return file_wire_cell_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveStep) GetStep() MoveStep_Step {
@@ -2118,7 +2197,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_wire_cell_proto_msgTypes[17]
+	mi := &file_wire_cell_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2209,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[17]
+	mi := &file_wire_cell_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2222,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{17}
+	return file_wire_cell_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -2206,7 +2285,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_wire_cell_proto_msgTypes[18]
+	mi := &file_wire_cell_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2297,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[18]
+	mi := &file_wire_cell_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2310,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{18}
+	return file_wire_cell_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetCode() Code {
@@ -2432,7 +2511,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_wire_cell_proto_msgTypes[19]
+	mi := &file_wire_cell_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2523,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[19]
+	mi := &file_wire_cell_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2536,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{19}
+	return file_wire_cell_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Grant) GetKind() Grant_Kind {
@@ -2573,7 +2652,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_wire_cell_proto_msgTypes[20]
+	mi := &file_wire_cell_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2664,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[20]
+	mi := &file_wire_cell_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2677,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{20}
+	return file_wire_cell_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Query) GetKind() isQuery_Kind {
@@ -2746,7 +2825,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_wire_cell_proto_msgTypes[21]
+	mi := &file_wire_cell_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2837,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[21]
+	mi := &file_wire_cell_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2850,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{21}
+	return file_wire_cell_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListQuery) GetPrefix() string {
@@ -2831,7 +2910,7 @@ type StreamQuery struct {
 
 func (x *StreamQuery) Reset() {
 	*x = StreamQuery{}
-	mi := &file_wire_cell_proto_msgTypes[22]
+	mi := &file_wire_cell_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2922,7 @@ func (x *StreamQuery) String() string {
 func (*StreamQuery) ProtoMessage() {}
 
 func (x *StreamQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[22]
+	mi := &file_wire_cell_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +2935,7 @@ func (x *StreamQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamQuery.ProtoReflect.Descriptor instead.
 func (*StreamQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{22}
+	return file_wire_cell_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamQuery) GetSession() uint64 {
@@ -2899,7 +2978,7 @@ type WatchQuery struct {
 
 func (x *WatchQuery) Reset() {
 	*x = WatchQuery{}
-	mi := &file_wire_cell_proto_msgTypes[23]
+	mi := &file_wire_cell_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2990,7 @@ func (x *WatchQuery) String() string {
 func (*WatchQuery) ProtoMessage() {}
 
 func (x *WatchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[23]
+	mi := &file_wire_cell_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3003,7 @@ func (x *WatchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchQuery.ProtoReflect.Descriptor instead.
 func (*WatchQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{23}
+	return file_wire_cell_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchQuery) GetPrefix() string {
@@ -2966,7 +3045,7 @@ type StatsQuery struct {
 
 func (x *StatsQuery) Reset() {
 	*x = StatsQuery{}
-	mi := &file_wire_cell_proto_msgTypes[24]
+	mi := &file_wire_cell_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3057,7 @@ func (x *StatsQuery) String() string {
 func (*StatsQuery) ProtoMessage() {}
 
 func (x *StatsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[24]
+	mi := &file_wire_cell_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3070,7 @@ func (x *StatsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatsQuery.ProtoReflect.Descriptor instead.
 func (*StatsQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{24}
+	return file_wire_cell_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatsQuery) GetControllers() bool {
@@ -3067,7 +3146,7 @@ type ExportQuery struct {
 
 func (x *ExportQuery) Reset() {
 	*x = ExportQuery{}
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3158,7 @@ func (x *ExportQuery) String() string {
 func (*ExportQuery) ProtoMessage() {}
 
 func (x *ExportQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3171,7 @@ func (x *ExportQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuery.ProtoReflect.Descriptor instead.
 func (*ExportQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{25}
+	return file_wire_cell_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportQuery) GetHome() string {
@@ -3143,7 +3222,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3234,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3247,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{26}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Answer) GetCode() Code {
@@ -3308,7 +3387,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3399,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3412,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Record) GetKey() string {
@@ -3403,7 +3482,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3494,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3507,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -3488,7 +3567,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3579,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3592,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Stats) GetOffDuty() []string {
@@ -3677,7 +3756,7 @@ type HomeState struct {
 
 func (x *HomeState) Reset() {
 	*x = HomeState{}
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3768,7 @@ func (x *HomeState) String() string {
 func (*HomeState) ProtoMessage() {}
 
 func (x *HomeState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3781,7 @@ func (x *HomeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeState.ProtoReflect.Descriptor instead.
 func (*HomeState) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30}
+	return file_wire_cell_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HomeState) GetName() string {
@@ -3825,7 +3904,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +3916,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +3929,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{31}
+	return file_wire_cell_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportPage) GetAfter() string {
@@ -3953,7 +4032,7 @@ type MovedSession struct {
 
 func (x *MovedSession) Reset() {
 	*x = MovedSession{}
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4044,7 @@ func (x *MovedSession) String() string {
 func (*MovedSession) ProtoMessage() {}
 
 func (x *MovedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4057,7 @@ func (x *MovedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedSession.ProtoReflect.Descriptor instead.
 func (*MovedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{32}
+	return file_wire_cell_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MovedSession) GetSession() uint64 {
@@ -4041,7 +4120,7 @@ type Voided struct {
 
 func (x *Voided) Reset() {
 	*x = Voided{}
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4132,7 @@ func (x *Voided) String() string {
 func (*Voided) ProtoMessage() {}
 
 func (x *Voided) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4145,7 @@ func (x *Voided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voided.ProtoReflect.Descriptor instead.
 func (*Voided) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{33}
+	return file_wire_cell_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Voided) GetHome() string {
@@ -4132,7 +4211,7 @@ type SessionRound struct {
 
 func (x *SessionRound) Reset() {
 	*x = SessionRound{}
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4223,7 @@ func (x *SessionRound) String() string {
 func (*SessionRound) ProtoMessage() {}
 
 func (x *SessionRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4236,7 @@ func (x *SessionRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRound.ProtoReflect.Descriptor instead.
 func (*SessionRound) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SessionRound) GetSession() uint64 {
@@ -4228,7 +4307,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4319,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4332,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35}
+	return file_wire_cell_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deal) GetHeirs() []*Deal_Heir {
@@ -4284,7 +4363,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4375,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4388,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recall) GetKey() string {
@@ -4361,7 +4440,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4452,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4465,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{37}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Claim) GetSession() uint64 {
@@ -4519,7 +4598,7 @@ type SavedRecord struct {
 
 func (x *SavedRecord) Reset() {
 	*x = SavedRecord{}
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4610,7 @@ func (x *SavedRecord) String() string {
 func (*SavedRecord) ProtoMessage() {}
 
 func (x *SavedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4623,7 @@ func (x *SavedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRecord.ProtoReflect.Descriptor instead.
 func (*SavedRecord) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{38}
+	return file_wire_cell_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SavedRecord) GetKey() string {
@@ -4792,7 +4871,7 @@ type Before struct {
 
 func (x *Before) Reset() {
 	*x = Before{}
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4883,7 @@ func (x *Before) String() string {
 func (*Before) ProtoMessage() {}
 
 func (x *Before) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4896,7 @@ func (x *Before) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Before.ProtoReflect.Descriptor instead.
 func (*Before) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{39}
+	return file_wire_cell_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Before) GetPool() string {
@@ -4896,7 +4975,7 @@ type SavedSession struct {
 
 func (x *SavedSession) Reset() {
 	*x = SavedSession{}
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4908,7 +4987,7 @@ func (x *SavedSession) String() string {
 func (*SavedSession) ProtoMessage() {}
 
 func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4921,7 +5000,7 @@ func (x *SavedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
 func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{40}
+	return file_wire_cell_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SavedSession) GetController() *Controller {
@@ -5116,7 +5195,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5207,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5220,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{41}
+	return file_wire_cell_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SavedCell) GetFence() uint64 {
@@ -5282,7 +5361,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5373,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5386,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{42}
+	return file_wire_cell_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SavedReceipts) GetIds() []uint64 {
@@ -5351,7 +5430,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5363,7 +5442,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5376,7 +5455,7 @@ func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Lots.ProtoReflect.Descriptor instead.
 func (*Stats_Lots) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Stats_Lots) GetSize() uint32 {
@@ -5434,7 +5513,7 @@ type Stats_Holdings struct {
 
 func (x *Stats_Holdings) Reset() {
 	*x = Stats_Holdings{}
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5525,7 @@ func (x *Stats_Holdings) String() string {
 func (*Stats_Holdings) ProtoMessage() {}
 
 func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5538,7 @@ func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Holdings.ProtoReflect.Descriptor instead.
 func (*Stats_Holdings) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30, 1}
 }
 
 func (x *Stats_Holdings) GetSite() string {
@@ -5499,7 +5578,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +5590,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +5603,7 @@ func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Attached.ProtoReflect.Descriptor instead.
 func (*Stats_Attached) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 2}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30, 2}
 }
 
 func (x *Stats_Attached) GetSession() uint64 {
@@ -5594,7 +5673,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5606,7 +5685,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5619,7 +5698,7 @@ func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool.ProtoReflect.Descriptor instead.
 func (*Stats_Pool) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 3}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30, 3}
 }
 
 func (x *Stats_Pool) GetName() string {
@@ -5690,7 +5769,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5702,7 +5781,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5715,7 +5794,7 @@ func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Room.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Room) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 3, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30, 3, 0}
 }
 
 func (x *Stats_Pool_Room) GetSite() string {
@@ -5788,7 +5867,7 @@ type Stats_Pool_Share struct {
 
 func (x *Stats_Pool_Share) Reset() {
 	*x = Stats_Pool_Share{}
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5800,7 +5879,7 @@ func (x *Stats_Pool_Share) String() string {
 func (*Stats_Pool_Share) ProtoMessage() {}
 
 func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5813,7 +5892,7 @@ func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Share.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Share) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 3, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30, 3, 1}
 }
 
 func (x *Stats_Pool_Share) GetRegion() string {
@@ -5855,7 +5934,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5867,7 +5946,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5880,7 +5959,7 @@ func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal_Heir.ProtoReflect.Descriptor instead.
 func (*Deal_Heir) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *Deal_Heir) GetSession() uint64 {
@@ -5907,7 +5986,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5919,7 +5998,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5932,7 +6011,7 @@ func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession_Notice.ProtoReflect.Descriptor instead.
 func (*SavedSession_Notice) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{40, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *SavedSession_Notice) GetPosition() uint64 {
@@ -5966,7 +6045,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12$\n" +
 	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotasJ\x04\b\t\x10\n" +
-	"\"\xb8\a\n" +
+	"\"\xf5\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -5990,7 +6069,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"copyDrains\x12+\n" +
 	"\x05touch\x18< \x01(\v2\x13.kestrel.wire.TouchH\x00R\x05touch\x12;\n" +
 	"\vamend_hosts\x18F \x01(\v2\x18.kestrel.wire.AmendHostsH\x00R\n" +
-	"amendHosts\x12\x18\n" +
+	"amendHosts\x12;\n" +
+	"\vretire_pool\x18x \x01(\v2\x18.kestrel.wire.RetirePoolH\x00R\n" +
+	"retirePool\x12\x18\n" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
 	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
@@ -6085,7 +6166,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\acrashed\x18\x05 \x01(\bR\acrashed\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x8f\x02\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xa5\x02\n" +
 	"\x05Drain\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -6099,7 +6180,12 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04call\x18\b \x01(\x06R\x04call\x12\x18\n" +
 	"\aattempt\x18\t \x01(\rR\aattempt\x12!\n" +
 	"\fbefore_order\x18\n" +
-	" \x01(\x04R\vbeforeOrder\"9\n" +
+	" \x01(\x04R\vbeforeOrder\x12\x14\n" +
+	"\x05sites\x18x \x03(\tR\x05sites\"6\n" +
+	"\n" +
+	"RetirePool\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"9\n" +
 	"\n" +
 	"CopyDrains\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.kestrel.wire.DrainR\x06drains\"3\n" +
@@ -6568,7 +6654,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -6588,62 +6674,63 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Detach)(nil),              // 15: kestrel.wire.Detach
 	(*Revoke)(nil),              // 16: kestrel.wire.Revoke
 	(*Drain)(nil),               // 17: kestrel.wire.Drain
-	(*CopyDrains)(nil),          // 18: kestrel.wire.CopyDrains
-	(*AddHome)(nil),             // 19: kestrel.wire.AddHome
-	(*RaiseFences)(nil),         // 20: kestrel.wire.RaiseFences
-	(*MoveStep)(nil),            // 21: kestrel.wire.MoveStep
-	(*Results)(nil),             // 22: kestrel.wire.Results
-	(*Result)(nil),              // 23: kestrel.wire.Result
-	(*Grant)(nil),               // 24: kestrel.wire.Grant
-	(*Query)(nil),               // 25: kestrel.wire.Query
-	(*ListQuery)(nil),           // 26: kestrel.wire.ListQuery
-	(*StreamQuery)(nil),         // 27: kestrel.wire.StreamQuery
-	(*WatchQuery)(nil),          // 28: kestrel.wire.WatchQuery
-	(*StatsQuery)(nil),          // 29: kestrel.wire.StatsQuery
-	(*ExportQuery)(nil),         // 30: kestrel.wire.ExportQuery
-	(*Answer)(nil),              // 31: kestrel.wire.Answer
-	(*Record)(nil),              // 32: kestrel.wire.Record
-	(*Event)(nil),               // 33: kestrel.wire.Event
-	(*Stats)(nil),               // 34: kestrel.wire.Stats
-	(*HomeState)(nil),           // 35: kestrel.wire.HomeState
-	(*ExportPage)(nil),          // 36: kestrel.wire.ExportPage
-	(*MovedSession)(nil),        // 37: kestrel.wire.MovedSession
-	(*Voided)(nil),              // 38: kestrel.wire.Voided
-	(*SessionRound)(nil),        // 39: kestrel.wire.SessionRound
-	(*Deal)(nil),                // 40: kestrel.wire.Deal
-	(*Recall)(nil),              // 41: kestrel.wire.Recall
-	(*Claim)(nil),               // 42: kestrel.wire.Claim
-	(*SavedRecord)(nil),         // 43: kestrel.wire.SavedRecord
-	(*Before)(nil),              // 44: kestrel.wire.Before
-	(*SavedSession)(nil),        // 45: kestrel.wire.SavedSession
-	(*SavedCell)(nil),           // 46: kestrel.wire.SavedCell
-	(*SavedReceipts)(nil),       // 47: kestrel.wire.SavedReceipts
-	(*Stats_Lots)(nil),          // 48: kestrel.wire.Stats.Lots
-	(*Stats_Holdings)(nil),      // 49: kestrel.wire.Stats.Holdings
-	(*Stats_Attached)(nil),      // 50: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 51: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 52: kestrel.wire.Stats.Pool.Room
-	(*Stats_Pool_Share)(nil),    // 53: kestrel.wire.Stats.Pool.Share
-	(*Deal_Heir)(nil),           // 54: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 55: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 56: kestrel.wire.Shortage
-	(*Quotas)(nil),              // 57: kestrel.wire.Quotas
-	(*Touch)(nil),               // 58: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 59: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 60: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 61: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 62: kestrel.wire.HostList
-	(*Episode)(nil),             // 63: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 64: kestrel.wire.QuotaUse
+	(*RetirePool)(nil),          // 18: kestrel.wire.RetirePool
+	(*CopyDrains)(nil),          // 19: kestrel.wire.CopyDrains
+	(*AddHome)(nil),             // 20: kestrel.wire.AddHome
+	(*RaiseFences)(nil),         // 21: kestrel.wire.RaiseFences
+	(*MoveStep)(nil),            // 22: kestrel.wire.MoveStep
+	(*Results)(nil),             // 23: kestrel.wire.Results
+	(*Result)(nil),              // 24: kestrel.wire.Result
+	(*Grant)(nil),               // 25: kestrel.wire.Grant
+	(*Query)(nil),               // 26: kestrel.wire.Query
+	(*ListQuery)(nil),           // 27: kestrel.wire.ListQuery
+	(*StreamQuery)(nil),         // 28: kestrel.wire.StreamQuery
+	(*WatchQuery)(nil),          // 29: kestrel.wire.WatchQuery
+	(*StatsQuery)(nil),          // 30: kestrel.wire.StatsQuery
+	(*ExportQuery)(nil),         // 31: kestrel.wire.ExportQuery
+	(*Answer)(nil),              // 32: kestrel.wire.Answer
+	(*Record)(nil),              // 33: kestrel.wire.Record
+	(*Event)(nil),               // 34: kestrel.wire.Event
+	(*Stats)(nil),               // 35: kestrel.wire.Stats
+	(*HomeState)(nil),           // 36: kestrel.wire.HomeState
+	(*ExportPage)(nil),          // 37: kestrel.wire.ExportPage
+	(*MovedSession)(nil),        // 38: kestrel.wire.MovedSession
+	(*Voided)(nil),              // 39: kestrel.wire.Voided
+	(*SessionRound)(nil),        // 40: kestrel.wire.SessionRound
+	(*Deal)(nil),                // 41: kestrel.wire.Deal
+	(*Recall)(nil),              // 42: kestrel.wire.Recall
+	(*Claim)(nil),               // 43: kestrel.wire.Claim
+	(*SavedRecord)(nil),         // 44: kestrel.wire.SavedRecord
+	(*Before)(nil),              // 45: kestrel.wire.Before
+	(*SavedSession)(nil),        // 46: kestrel.wire.SavedSession
+	(*SavedCell)(nil),           // 47: kestrel.wire.SavedCell
+	(*SavedReceipts)(nil),       // 48: kestrel.wire.SavedReceipts
+	(*Stats_Lots)(nil),          // 49: kestrel.wire.Stats.Lots
+	(*Stats_Holdings)(nil),      // 50: kestrel.wire.Stats.Holdings
+	(*Stats_Attached)(nil),      // 51: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 52: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 53: kestrel.wire.Stats.Pool.Room
+	(*Stats_Pool_Share)(nil),    // 54: kestrel.wire.Stats.Pool.Share
+	(*Deal_Heir)(nil),           // 55: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 56: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 57: kestrel.wire.Shortage
+	(*Quotas)(nil),              // 58: kestrel.wire.Quotas
+	(*Touch)(nil),               // 59: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 60: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 61: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 62: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 63: kestrel.wire.HostList
+	(*Episode)(nil),             // 64: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 65: kestrel.wire.QuotaUse
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
-	39, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
-	39, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
-	40, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
-	41, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	56, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	57, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
+	40, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
+	40, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
+	41, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
+	42, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
+	57, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	58, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
 	7,  // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	12, // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -6652,82 +6739,83 @@ var file_wire_cell_proto_depIdxs = []int32{
 	15, // 12: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
 	16, // 13: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
 	17, // 14: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	19, // 15: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	21, // 16: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	20, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	20, // 15: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	22, // 16: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	21, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
-	18, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	58, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	59, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
-	8,  // 22: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 23: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 24: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 25: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17, // 26: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,  // 27: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	36, // 28: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	23, // 29: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 30: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	24, // 31: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	35, // 32: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	35, // 33: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	24, // 34: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	60, // 35: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	2,  // 36: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	26, // 37: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	27, // 38: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	28, // 39: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	29, // 40: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	30, // 41: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	61, // 42: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	17, // 43: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,  // 44: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	35, // 45: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	32, // 46: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	24, // 47: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	33, // 48: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	34, // 49: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	36, // 50: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	62, // 51: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	3,  // 52: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	32, // 53: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 54: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	23, // 55: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	35, // 56: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	51, // 57: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	50, // 58: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	63, // 59: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	49, // 60: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	64, // 61: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,  // 62: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	43, // 63: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	38, // 64: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	37, // 65: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	39, // 66: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	62, // 67: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	9,  // 68: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	54, // 69: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 70: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	42, // 71: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	42, // 72: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	44, // 73: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 74: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	55, // 75: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	56, // 76: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 77: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 78: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	57, // 79: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	48, // 80: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 81: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	53, // 82: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	52, // 83: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 84: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 85: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	19, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
+	59, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	60, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	18, // 22: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
+	8,  // 23: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 24: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 25: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 26: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17, // 27: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,  // 28: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	37, // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	24, // 30: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 31: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	25, // 32: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	36, // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	36, // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	25, // 35: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	61, // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	2,  // 37: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	27, // 38: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	28, // 39: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	29, // 40: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	30, // 41: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	31, // 42: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	62, // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	17, // 44: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,  // 45: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	36, // 46: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	33, // 47: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	25, // 48: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	34, // 49: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	35, // 50: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	37, // 51: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	63, // 52: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	3,  // 53: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	33, // 54: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 55: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24, // 56: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	36, // 57: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	52, // 58: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	51, // 59: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	64, // 60: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	50, // 61: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	65, // 62: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,  // 63: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	44, // 64: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	39, // 65: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	38, // 66: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	40, // 67: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	63, // 68: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	9,  // 69: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	55, // 70: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 71: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	43, // 72: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	43, // 73: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	45, // 74: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 75: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	56, // 76: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	57, // 77: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 78: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 79: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	58, // 80: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	49, // 81: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 82: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	54, // 83: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	53, // 84: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	49, // 85: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25, // 86: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -6755,10 +6843,11 @@ func file_wire_cell_proto_init() {
 		(*Operation_CopyDrains)(nil),
 		(*Operation_Touch)(nil),
 		(*Operation_AmendHosts)(nil),
+		(*Operation_RetirePool)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}
-	file_wire_cell_proto_msgTypes[20].OneofWrappers = []any{
+	file_wire_cell_proto_msgTypes[21].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_List)(nil),
 		(*Query_Stream)(nil),
@@ -6767,15 +6856,15 @@ func file_wire_cell_proto_init() {
 		(*Query_Export)(nil),
 		(*Query_Hosts)(nil),
 	}
-	file_wire_cell_proto_msgTypes[34].OneofWrappers = []any{}
-	file_wire_cell_proto_msgTypes[38].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[35].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

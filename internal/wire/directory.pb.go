@@ -814,7 +814,9 @@ type SiteEntry struct {
 	Weight   uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	State    SiteEntry_State        `protobuf:"varint,6,opt,name=state,proto3,enum=kestrel.wire.SiteEntry_State" json:"state,omitempty"`
 	// The site was added to a running cluster, and has not answered yet.
-	Awaited       bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// It is drained only because its region is, and returns to service with that.
+	WithRegion    bool `protobuf:"varint,120,opt,name=with_region,json=withRegion,proto3" json:"with_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *SiteEntry) GetState() SiteEntry_State {
 func (x *SiteEntry) GetAwaited() bool {
 	if x != nil {
 		return x.Awaited
+	}
+	return false
+}
+
+func (x *SiteEntry) GetWithRegion() bool {
+	if x != nil {
+		return x.WithRegion
 	}
 	return false
 }
@@ -2103,7 +2112,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tHomeEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x84\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa5\x02\n" +
 	"\tSiteEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x1b\n" +
@@ -2111,7 +2120,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\thttp_addr\x18\x04 \x01(\tR\bhttpAddr\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\rR\x06weight\x123\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x1d.kestrel.wire.SiteEntry.StateR\x05state\x12\x18\n" +
-	"\aawaited\x18\a \x01(\bR\aawaited\".\n" +
+	"\aawaited\x18\a \x01(\bR\aawaited\x12\x1f\n" +
+	"\vwith_region\x18x \x01(\bR\n" +
+	"withRegion\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +

@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +41,36 @@ func (s *Server) Status(ctx context.Context, request *kestrelv1.StatusRequest) (
 				return nil, err
 			}
 		}
-		return s.Observer.Status(request.Region), nil
+		if len(request.Stop) == 0 {
+			return s.Observer.Status(request.Region), nil
+		}
+		sites, err := s.sitesNamed(ctx, request.Stop)
+		if err != nil {
+			return nil, err
+		}
+		return s.Observer.StatusBeforeStop(ctx, request.Region, sites, request.Restart)
 	})
+}
+
+// sitesNamed resolves the names of sites and regions. One that is both stands for both.
+func (s *Server) sitesNamed(ctx context.Context, names []string) (map[string]bool, error) {
+	unread := s.Steward.Maps.Refresh(ctx)
+	atlas := s.atlas()
+	sites := map[string]bool{}
+	for _, name := range names {
+		site, _ := atlas.Site(name)
+		region := atlas.Region(name)
+		if site == nil && region == nil {
+			return nil, cmp.Or(unread, failf(errNotFound, "there is no site or region %q", name))
+		}
+		if site != nil {
+			sites[name] = true
+		}
+		for _, member := range atlas.Map(group.ID(region.GetGroup())).GetSites() {
+			sites[member.Name] = true
+		}
+	}
+	return sites, nil
 }
 
 // serve makes a call that needs an operator.

@@ -283,6 +283,7 @@ func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Regi
 		if added.Awaited = !found || before.Awaited; found {
 			old := directory.Site(a.atlas.Map(id), site.Name)
 			verb, added.State = "change", old.GetState()
+			added.WithRegion = old.GetWithRegion()
 		}
 		change := a.change(id, "%s site %s in region %s", verb, site.Name, region.Name)
 		change.Sites = append(change.Sites, added)

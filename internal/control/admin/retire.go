@@ -32,65 +32,6 @@ func reversedOr(err error, kind, name string) (*kestrelv1.Progress, error) {
 	return nil, err
 }
 
-// DrainSite implements kestrelv1.AdminServer.
-func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequest) (*kestrelv1.Progress, error) {
-	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
-		site := request.Site
-		if request.Watch && request.Undo {
-			return nil, failf(route.ErrInvalid, "an undoing is done at once, and cannot be watched")
-		}
-		// A drain needs only the site's own region, but what it reports depends on all.
-		unread := s.Steward.Maps.Refresh(ctx)
-		_, region := s.atlas().Site(site)
-		if region == nil {
-			return nil, cmp.Or(unread, missingSite(site))
-		}
-		err := s.Steward.Maps.Update(ctx, group.ID(region.Group), func(m *wire.Map) (*wire.Change, error) {
-			return planDrain(m, request)
-		})
-		if err != nil {
-			return reversedOr(err, "site", site)
-		}
-		if unread != nil && !request.Undo {
-			// The cells' voters have the maps of a parent that does not answer.
-			_, unread = s.Steward.Maps.Current(ctx)
-		}
-		atlas := s.atlas()
-		groups := atlas.GroupsAt(site)
-		replicas := overview.Count(len(groups), "replica")
-		switch {
-		case request.Undo:
-			return done("site %s may hold replicas", site)
-		case unread != nil:
-			return waiting("site %s holds %s, and perhaps more: %v", site, replicas, unread)
-		case len(groups) == 0:
-			return done("site %s holds no replicas", site)
-		case !s.fits(atlas):
-			return done("site %s keeps %s, for which no other site has room", site, replicas)
-		}
-		return waiting("site %s still holds %s; %s", site, replicas, needsDisk)
-	})
-}
-
-// planDrain gives a site the state that a request asks for.
-func planDrain(m *wire.Map, request *kestrelv1.DrainSiteRequest) (*wire.Change, error) {
-	switch entry := directory.Site(m, request.Site); {
-	case entry == nil:
-		return nil, missingSite(request.Site)
-	case request.Undo && m.Sealed:
-		return nil, failf(route.ErrRefused, "site %s cannot be put back in service: its region is being retired", request.Site)
-	case request.Undo:
-		return withState(m, entry, wire.SiteEntry_ACTIVE), nil
-	case m.Sealed:
-		// Its sites are off duty already.
-		return nil, nil
-	case request.Watch && entry.State == wire.SiteEntry_ACTIVE:
-		return nil, errReversed
-	default:
-		return withState(m, entry, max(entry.State, wire.SiteEntry_DRAINED)), nil
-	}
-}
-
 func missingSite(name string) error { return failf(errNotFound, "there is no site %q", name) }
 
 // fits reports whether the sites that may be given replicas have room for a group's voters.
@@ -151,9 +92,10 @@ func wasRegion(atlas directory.Atlas, name string) bool {
 
 func withState(m *wire.Map, site *wire.SiteEntry, state wire.SiteEntry_State) *wire.Change {
 	change := &wire.Change{Version: m.Version}
-	if site.State != state {
+	if site.State != state || site.WithRegion {
 		site = proto.CloneOf(site)
 		site.State = state
+		site.WithRegion = false
 		change.Sites = append(change.Sites, site)
 		if state == wire.SiteEntry_RETIRING {
 			change.RetiredSites = []string{site.Name}

@@ -38,6 +38,8 @@ type Observer struct {
 	Caller   *route.Caller
 
 	looks singleflight.Group
+	// beforeStop makes the looks that cannot be shared take turns.
+	beforeStop sync.Mutex
 }
 
 // survey is everything that one look found.
@@ -62,16 +64,16 @@ type surveyed struct {
 // share one look and its result, which must not be modified.
 func (o *Observer) Status(region string) *kestrelv1.StatusResponse {
 	status, _, _ := o.looks.Do(region, func() (any, error) {
-		return describe(o.look(region)), nil
+		return describe(o.look(sample(o.Topology(), region))), nil
 	})
 	return status.(*kestrelv1.StatusResponse)
 }
 
-func (o *Observer) look(region string) *survey {
+// look asks every group's leader, and probes the sites.
+func (o *Observer) look(sites []string) *survey {
 	s := &survey{site: o.Site, atlas: o.Maps.Atlas(), fleet: o.Topology(), paths: map[string]probe.Paths{}}
 	started, glance := time.Now(), o.Prober.Glance(s.site, s.fleet, s.atlas)
 	var first sync.WaitGroup
-	sites := sample(s.fleet, region)
 	first.Go(func() { s.groups = o.inspect(glance, s.atlas, sites, firstLook) })
 	for i, paths := range glance.TryPaths(context.Background(), sites) {
 		s.paths[sites[i]] = paths

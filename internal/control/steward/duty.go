@@ -73,9 +73,15 @@ func (s *Steward) readDuties(ctx context.Context, m *wire.Map) (_ *wire.Map, err
 
 // missedDrains lists what would bring a cell into line with a region's map. All sites of a sealed one are retiring.
 func missedDrains(m *wire.Map, stats *wire.Stats) (drains []*wire.Drain) {
+	missed := map[bool][]string{}
 	for _, site := range m.GetSites() {
 		if active := site.State == wire.SiteEntry_ACTIVE && !m.Sealed; active == slices.Contains(stats.GetOffDuty(), site.Name) {
-			drains = append(drains, &wire.Drain{Site: site.Name, Undo: active, OffDuty: true, BeforeOrder: stats.GetDutyOrders() + 1})
+			missed[active] = append(missed[active], site.Name)
+		}
+	}
+	for _, active := range []bool{false, true} {
+		if sites := missed[active]; len(sites) > 0 {
+			drains = append(drains, &wire.Drain{Sites: sites, Undo: active, OffDuty: true, BeforeOrder: stats.GetDutyOrders() + 1})
 		}
 	}
 	return drains

@@ -14,7 +14,7 @@ func TestTheSitesOfASealedMapAreOffDuty(t *testing.T) {
 	sealed := &wire.Map{Sealed: true, Sites: []*wire.SiteEntry{{Name: "told"}, {Name: "missed"}}}
 	drains := missedDrains(sealed, &wire.Stats{OffDuty: []string{"told"}})
 	require.Len(t, drains, 1)
-	require.Equal(t, "missed", drains[0].Site)
+	require.Equal(t, []string{"missed"}, drains[0].Sites)
 	require.False(t, drains[0].Undo)
 }
 

@@ -87,6 +87,19 @@ func (a Atlas) OpenSites() map[string]bool {
 	return open
 }
 
+// DrainedSites holds the sites that are drained or being retired.
+func (a Atlas) DrainedSites() map[string]bool {
+	drained := map[string]bool{}
+	for _, region := range a.Regions() {
+		for _, site := range a.Map(group.ID(region.Group)).GetSites() {
+			if site.State != wire.SiteEntry_ACTIVE || region.State != wire.RegionEntry_ACTIVE {
+				drained[site.Name] = true
+			}
+		}
+	}
+	return drained
+}
+
 // Placements lists the cells that a map gives for homes. The root's has only those that retired cells left word of.
 func Placements(m *wire.Map) (homes []*wire.HomeEntry) {
 	if group.ID(m.Group) != group.Root {

@@ -171,9 +171,15 @@ func (s *State) countDrained(drain *wire.Drain, result *wire.Result) {
 			result.Count += uint64(c.records.Len())
 		}
 	}
+	result.Homes = s.movedHomes()
+}
+
+// movedHomes lists the homes that have ever moved from or to the cell, by which a caller tells whether its count is whole.
+func (s *State) movedHomes() (homes []*wire.HomeState) {
 	for _, name := range slices.Sorted(maps.Keys(s.homes)) {
 		if h := s.homes[name]; h.Epoch > 0 {
-			result.Homes = append(result.Homes, &wire.HomeState{Name: name, Phase: h.Phase, Epoch: h.Epoch, Restoring: h.Restoring})
+			homes = append(homes, &wire.HomeState{Name: name, Phase: h.Phase, Epoch: h.Epoch, Restoring: h.Restoring})
 		}
 	}
+	return homes
 }

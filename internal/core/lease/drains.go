@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -16,10 +17,30 @@ const maxRepeatedDrains = 1024
 
 // drained returns the test of whether a drain names a controller.
 func drained(drain *wire.Drain) func(*wire.Controller) bool {
+	if len(drain.GetSites()) > 0 {
+		sites := setOf(drain.Sites)
+		return func(c *wire.Controller) bool { return sites[c.Site] }
+	}
 	name, site := drain.GetController(), drain.GetSite()
 	return func(c *wire.Controller) bool {
 		return name+site != "" && (name == "" || name == c.Name || name == fullName(c)) && (site == "" || site == c.Site)
 	}
+}
+
+func setOf(names []string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
+}
+
+// sitesOf lists the sites that a drain puts off duty, or back on it.
+func sitesOf(drain *wire.Drain) []string {
+	if len(drain.Sites) > 0 {
+		return drain.Sites
+	}
+	return []string{drain.Site}
 }
 
 func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
@@ -33,7 +54,7 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 		} else if drain.BeforeOrder <= s.saved.DutyOrders {
 			return failure(wire.Code_CANCELLED, "an operator's order has come since the map was read")
 		}
-		s.keepOffDuty(site, drain.Undo)
+		s.keepOffDuty(sitesOf(drain), drain.Undo)
 	} else if name+site != "" && s.current() {
 		if refusal := s.keepDrain(drain); refusal != nil {
 			return refusal
@@ -80,13 +101,44 @@ func (s *State) overtaken(drain *wire.Drain) bool {
 	return false
 }
 
-// keepOffDuty saves whether a site is off duty. One that leaves the fleet stays so, until newer ones crowd it out.
-func (s *State) keepOffDuty(site string, undo bool) {
-	sites := slices.DeleteFunc(slices.Clone(s.saved.OffDuty), func(other string) bool { return other == site })
+// keepOffDuty saves whether some sites are off duty. One that leaves the fleet stays so, until newer ones crowd it out.
+func (s *State) keepOffDuty(changed []string, undo bool) {
+	named := setOf(changed)
+	sites := slices.DeleteFunc(slices.Clone(s.saved.OffDuty), func(site string) bool { return named[site] })
 	if !undo {
-		sites = append(sites, strings.Clone(site))
+		for _, site := range changed {
+			sites = append(sites, strings.Clone(site))
+		}
 	}
 	s.saved.OffDuty = sites[max(len(sites)-maxDrains, 0):]
+}
+
+// offDuty reports whether a session's site is.
+func (s *State) offDuty(c *session) bool {
+	return c.Draining && (c.OffDuty || slices.Contains(s.saved.OffDuty, c.Controller.Site))
+}
+
+// awaitedOnDuty reports whether a record has a waiter that would keep it.
+func (s *State) awaitedOnDuty(r *record) bool {
+	return slices.ContainsFunc(r.queue, func(w waiter) bool { return !s.offDuty(w.session) })
+}
+
+// sendOffDutyWaitersBack spares a lot that leaves a drained site a stay at another. If b is drained too, the queue
+// b c d becomes c d b.
+func (s *State) sendOffDutyWaitersBack(r *record) {
+	if s.format < replica.Format060 || r.recalled || !s.offDuty(r.owner.session) {
+		return
+	}
+	place := func(w waiter) int {
+		if s.offDuty(w.session) {
+			return 1
+		}
+		return 0
+	}
+	for _, mate := range matching(s.heldLot(r), awaited) {
+		slices.SortStableFunc(mate.queue, func(a, b waiter) int { return place(a) - place(b) })
+		s.unsaved.record(mate)
+	}
 }
 
 // heedDuty drains a session whose site is off duty, unless it drains anyway.

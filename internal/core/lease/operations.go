@@ -103,6 +103,8 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.drain(SessionID(operation.Session), kind.Drain)
 	case *wire.Operation_AmendHosts:
 		return s.amendHosts(h, kind.AmendHosts)
+	case *wire.Operation_RetirePool:
+		return s.retirePool(kind.RetirePool)
 	case *wire.Operation_CopyDrains:
 		return s.copyDrains(kind.CopyDrains)
 	case *wire.Operation_RaiseFences:
@@ -131,6 +133,9 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 	}
 	if drain := operation.GetDrain(); drain.GetController()+drain.GetSite() != "" && result.Code == wire.Code_OK && s.current() {
 		s.countDrained(drain, result)
+	}
+	if operation.GetRetirePool() != nil {
+		result.Homes = s.movedHomes()
 	}
 	if result.Grant == nil {
 		return result

@@ -124,6 +124,10 @@ func (p *plan) drain(c *session, limit int) {
 
 // leftToWaiters reports whether waiters will get all of a lot, be it only because it fits no heir.
 func (p *plan) leftToWaiters(lot []*record) bool {
+	// Drained sites would pass it to and fro.
+	if !slices.ContainsFunc(lot, p.awaitedOnDuty) {
+		return false
+	}
 	return p.goesToWaiters(lot) || allAwaited(lot) && p.kindOf(p.roomsIn(lot[0].pool), lot) == nil
 }
 
@@ -133,6 +137,7 @@ func (s *State) applyRecall(recall *wire.Recall) {
 	switch to := s.sessions[next.to]; {
 	case r == nil || !r.home.serving() || r.fence != Fence(recall.Fence):
 	case r.held():
+		s.sendOffDutyWaitersBack(r)
 		s.recall(r, next)
 	case s.current() && r.orphan && to != nil && to.origin == r.origin && s.takesBack(to):
 		// An orphan fails back with nobody to ask.

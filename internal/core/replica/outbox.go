@@ -182,8 +182,12 @@ func (r *Replica) planHolds() {
 		}
 	}
 	slices.SortStableFunc(voters, func(a, b *peer) int { return cmp.Compare(r.distance(a.site), r.distance(b.site)) })
-	r.planCarriage(voters)
 	needed := len(r.membership.voterSites) / 2
+	// No commit should depend on a voter that may be switched off. It still gets its entries in time to help.
+	if staying := slices.DeleteFunc(slices.Clone(voters), func(p *peer) bool { return r.Drained(p.site) }); len(staying) >= needed {
+		voters = staying
+	}
+	r.planCarriage(voters)
 	r.steering.quorumRoundTrip = 0
 	if needed > 0 && len(voters) >= needed && len(r.membership.Outgoing) == 0 {
 		// Sites may be nearer than the topology says, as on one machine. Nothing should wait for that.

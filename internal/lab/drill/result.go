@@ -64,6 +64,7 @@ type Result struct {
 	SetUpSeconds      float64        `json:"set_up_s,omitempty"`
 	FiveVotersSeconds float64        `json:"five_voters_s,omitempty"`
 	Balance           *Balance       `json:"balance,omitempty"`
+	Evacuation        *Evacuation    `json:"evacuation,omitempty"`
 	Overload          *Overload      `json:"overload,omitempty"`
 	Usage             *Usage         `json:"usage,omitempty"`
 	Network           *testnet.Stats `json:"network,omitempty"`
@@ -129,6 +130,7 @@ func (r *Result) Rows() (rows []Row) {
 	spread("Acquires refused after", r.AcquiresRefused)
 	add(r.FiveVotersSeconds > 0, "Five voters again", "%v s", r.FiveVotersSeconds)
 	rows = append(rows, r.Balance.rows()...)
+	rows = append(rows, r.Evacuation.rows()...)
 	rows = append(rows, r.Overload.rows()...)
 	add(true, "Writes", "%.0f a second; %v", r.WritesPerSecond, r.Write)
 	spread("  beyond the quorum's round trip", r.OverQuorum)

@@ -57,6 +57,7 @@ func (s *site) startMember(number int) {
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
 		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, HeldLogBytes: w.heldLogBytes, Tombstone: s.tombstones[number],
 		Committed: m.committed, WallTime: s.wallTime, Exposures: s.exposures(),
+		Drained: func(site string) bool { return w.byName[site].drained },
 	})
 	if err != nil {
 		w.fail(diskLoads, "%v: %v", m, err)

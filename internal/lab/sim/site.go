@@ -24,6 +24,8 @@ type site struct {
 	marks  [cellCount]mark
 	founds [cellCount][]string
 	roster roster
+	// drained says that every node's maps have the site out of service.
+	drained bool
 	// A stalled disk finishes no write. A clogged site's streams stand still, while its datagrams pass.
 	stalledUntil, cloggedUntil time.Duration
 	// bulkRate, if set, is how many bytes of snapshots reach the site in a second. Its link is busy until bulkUntil.

@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/wire"
+)
+
+func TestARegionsUndoingEndsOnlyItsOwnDrainAndWatchingChangesNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := &wire.Map{Group: 1, Version: 1, Sites: []*wire.SiteEntry{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+		drainedBy := map[string]string{}
+		for range 30 {
+			name := rapid.SampledFrom([]string{"region", "region", "a", "b", "c"}).Draw(t, "whom")
+			verb := rapid.SampledFrom([]string{"drain", "undo", "watch"}).Draw(t, "verb")
+			change, err := planDrain(m, &kestrelv1.DrainSiteRequest{Site: name, Undo: verb == "undo", Watch: verb == "watch"})
+			if name == "region" {
+				change, _, err = planEvacuation(m, &kestrelv1.DrainRegionRequest{Undo: verb == "undo", Watch: verb == "watch"})
+			}
+			reversed := false
+			for _, site := range m.Sites {
+				switch by := drainedBy[site.Name]; {
+				case name != "region" && name != site.Name:
+				case verb == "watch":
+					reversed = reversed || by == ""
+				case verb == "drain" && (by == "" || name != "region"):
+					drainedBy[site.Name] = name
+				case verb == "undo" && (by == "region" || name != "region"):
+					drainedBy[site.Name] = ""
+				}
+			}
+			if reversed {
+				require.ErrorIs(t, err, errReversed)
+				continue
+			}
+			require.NoError(t, err)
+			if !directory.Empty(change) {
+				require.NotEqual(t, "watch", verb)
+				m, err = directory.Changed(m, change)
+				require.NoError(t, err)
+			}
+			for _, site := range m.Sites {
+				require.Equal(t, drainedBy[site.Name] != "", site.State == wire.SiteEntry_DRAINED, site.Name)
+			}
+		}
+	})
+}
