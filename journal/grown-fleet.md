@@ -94,7 +94,7 @@ The seeded simulator checks every step of two cells, and does not scale. `go run
 | Applying a patch | 0.02 ms | 0.07 ms | 0.4 ms |
 
 **Repair breaks first.** To fill one seat the planner sorts all of a region's sites, so a pass costs the square of the region. By that line one would take many seconds at 6,000 sites a region, where it is due twice a second.
-A ranking that is kept up to date would cure it. The surveyor is next, with half a core, some 3,500 questions a second and a connection for each cell. Then comes status, which compares each certificate with all others.
+A ranking that is kept up to date [has since cured it](ranking-candidates.md). The surveyor is next, with half a core, some 3,500 questions a second and a connection for each cell. Then comes status, which compares each certificate with all others.
 Regions of the present size, and more of them, would avoid the first but not the surveyor's questions.
 
 ## A hundred controllers a site

@@ -6,6 +6,7 @@ import (
 
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -43,12 +44,19 @@ func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
 	likely := func(site string) bool {
 		return r.scout.answers(v.now, site) || up[v.staying.RegionOf(site)] && !r.scout.doubts(v.now, site)
 	}
-	whole := r.replace(v, quorum, keep, likely)
+	pool := func(region string) *placement.Pool {
+		if up[region] {
+			return v.undoubted
+		}
+		return v.answering
+	}
+	whole := r.replace(v, quorum, pool, keep, likely)
 	first := slices.IndexFunc(whole, func(site string) bool { return !slices.Contains(current, site) })
 	if first < 0 {
 		return nil
 	}
-	one := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, func(site string) bool { return site == whole[first] }))
+	planner := v.planner.From(v.planner.PoolOfOne(whole[first]).Everywhere)
+	one := planner.Voters(id, v.home(id), current, v.usable(current, keep, func(site string) bool { return site == whole[first] }))
 	if slices.Equal(one, current) {
 		// The other absent voter is leaving the fleet, and cannot keep its seat.
 		return whole

@@ -10,7 +10,7 @@ import (
 
 // BenchmarkRepair is all stewards' planning in the 20 s after a fifth of the sites went dark.
 func BenchmarkRepair(b *testing.B) {
-	for _, sites := range []int{300, 3000} {
+	for _, sites := range []int{300, 3000, 30000} {
 		b.Run(fmt.Sprint(sites, " sites"), func(b *testing.B) {
 			layout := topologytest.Reference(5, sites/5)
 			layout.Settings.SitesPerCell = 5
