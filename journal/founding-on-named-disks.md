@@ -41,7 +41,11 @@ We also weighed letting a second `format` found a cluster that is closed until i
 or an image from before its first start. Their disks and messages then equal those of a first founding, so no protocol can refuse. The second cluster has another incarnation, and never mixes with the first (`second-founding-mixes-with-first`).
 A founder of the root that gets a new disk after some others have agreed, and before the root starts, stops the founding. Nothing has served then, and all must be formatted anew.
 We took that for a moment. An independent model-run test made it last, with a firewall between two founders, and met it in 3 of 8 random losses of a disk in the first 2.5 s (`fleet/reinstalled-founder-wedges-founding`).
-The logs now say what to do. To start by itself, a disk would have to give up its incarnation, which we did not model.
+At first only the log of a founder said what to do, after 10 s, and nothing did if the new disk had been formatted without `--new-cluster`, which is what a reinstall does.
+Now status at any site asks the founders for their disks, and names the obstacle and the step (`fleet/stuck-founding-names-way-on`, which also takes the step).
+
+To start by itself, a disk would have to give up its incarnation. That is safe only if the root has never had a leader, and the replaced disk may have been that leader:
+the others would have to promise, on disk and all together, to follow none. We did not build a second agreement for the first seconds of a cluster that holds nothing.
 
 ## The model
 

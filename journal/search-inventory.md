@@ -66,6 +66,18 @@ The code is no shorter: 1,466 lines for the same jobs, and 108 to convert rolls.
 - A reporter that numbers no calls must stay about 4 s at a stand-in before it retires there, as the manual always said. In the simulator 0.5.0 needed only one report, [and forgot hosts for it](search-limits.md).
 - `--forget-silent` at an heir took up to 7 s, not 5: the heir took its own strikes for a move, and waited for other sites' batches. It now drops those hosts at once.
 
+## After a restore
+
+A backup lacks the hosts that were listed after it, so every site of a restored cluster awaits a nameless one. Ending that took a command at each of up to 3,000 sites.
+
+| Option | Verdict |
+|---|---|
+| The restore ends it | Wrong: no agent has reported yet, so answers would lack every new host and have no flag |
+| A mark in the root's map, which each node obeys once | A node that was down would obey it days later, and forget hosts that were cut off by then |
+| **`report --forget-silent --all-sites` calls each site** | Chosen. The word counts only when it is given, and the sites that missed it are named. The operator's machine must reach them all, as before |
+
+`restore/restored-fleet-flags-searches` runs the whole procedure.
+
 ## Checks
 
 `TestRoamingHostsAreNeverForgottenAndEndOnOneList` moves, silences and retires hosts at random, while nodes crash, cells lose their majorities, and calls to them are lost or land after their timeouts.

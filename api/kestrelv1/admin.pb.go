@@ -851,7 +851,9 @@ type SiteStatus struct {
 	// Set only if the site itself answered.
 	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
 	// What fails between this site and the one that looked, although something else passes.
-	Path          SiteStatus_Path `protobuf:"varint,8,opt,name=path,proto3,enum=kestrel.v1.SiteStatus_Path" json:"path,omitempty"`
+	Path SiteStatus_Path `protobuf:"varint,8,opt,name=path,proto3,enum=kestrel.v1.SiteStatus_Path" json:"path,omitempty"`
+	// Where its node serves clients.
+	Addr          string `protobuf:"bytes,15,opt,name=addr,proto3" json:"addr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,13 @@ func (x *SiteStatus) GetPath() SiteStatus_Path {
 		return x.Path
 	}
 	return SiteStatus_OPEN
+}
+
+func (x *SiteStatus) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
 }
 
 type GroupStatus struct {
@@ -2644,7 +2653,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\v\n" +
 	"\aDELAYED\x10\x02\x12\v\n" +
-	"\aLACKING\x10\x03\"\xb6\x03\n" +
+	"\aLACKING\x10\x03\"\xca\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -2654,7 +2663,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x05leads\x18\x05 \x01(\rR\x05leads\x12\x15\n" +
 	"\x03bbr\x18\x06 \x01(\bH\x00R\x03bbr\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12/\n" +
-	"\x04path\x18\b \x01(\x0e2\x1b.kestrel.v1.SiteStatus.PathR\x04path\"(\n" +
+	"\x04path\x18\b \x01(\x0e2\x1b.kestrel.v1.SiteStatus.PathR\x04path\x12\x12\n" +
+	"\x04addr\x18\x0f \x01(\tR\x04addr\"(\n" +
 	"\x05Reach\x12\v\n" +
 	"\aUNASKED\x10\x00\x12\x06\n" +
 	"\x02UP\x10\x01\x12\n" +

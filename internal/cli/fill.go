@@ -55,8 +55,8 @@ func (c change) inParts(ctx context.Context, summary *kestrelv1.BackupSummary,
 	}
 }
 
-// fill sends the pages that begin says are lacking, until it says that none are.
-func (c change) fill(ctx context.Context, file *backupfile.File, done string, begin func(context.Context) (*kestrelv1.Intake, error)) error {
+// fill sends the pages that begin says are lacking, until it says that none are. Its last line begins with done, and ends with next.
+func (c change) fill(ctx context.Context, file *backupfile.File, done, next string, begin func(context.Context) (*kestrelv1.Intake, error)) error {
 	var intake *kestrelv1.Intake
 	var opened []string
 	filled, atOnce := map[string]bool{}, pagesAtOnce
@@ -99,7 +99,7 @@ func (c change) fill(ctx context.Context, file *backupfile.File, done string, be
 			homesNote("Served already, and left as they are now", earlier) + homesNote("Not in the backup, and opened empty", opened) +
 			homesNote("Left to another recovery, which has them too", intake.Superseded) +
 			homesNote("Closed until 'restore --home' fills them or 'admin open-home' gives up their records", intake.Closed) +
-			homesNote("Still to do: run 'kestrel forget' with the recovered cells at these silent sites before they start again, or they may serve a retired cell", intake.SitesToWipe)}, nil
+			homesNote("Still to do: run 'kestrel forget' with the recovered cells at these silent sites before they start again, or they may serve a retired cell", intake.SitesToWipe) + next}, nil
 	})
 }
 

@@ -15,7 +15,7 @@ func init() { commands = append(commands, reportCommand) }
 
 func reportCommand() *cobra.Command {
 	var labels []string
-	var forget bool
+	var forget, allSites bool
 	command := clientCommand(&cobra.Command{
 		Use:   "report HOST [NAME=VALUE...]",
 		Short: "Send one report of a host to a site",
@@ -27,9 +27,15 @@ func reportCommand() *cobra.Command {
 			if forget {
 				return cobra.NoArgs(command, args)
 			}
+			if allSites {
+				return usagef("--all-sites goes with --forget-silent")
+			}
 			return cobra.MinimumNArgs(1)(command, args)
 		},
 	}, func(ctx context.Context, c *connection, args []string) error {
+		if allSites {
+			return c.forgetSilentEverywhere(ctx)
+		}
 		if forget {
 			if err := c.ForgetSilent(ctx); err != nil {
 				return err
@@ -48,6 +54,7 @@ func reportCommand() *cobra.Command {
 	})
 	labelFlag(command, &labels)
 	command.Flags().BoolVar(&forget, "forget-silent", false, "in place of a report, declare the site's silent hosts gone, so that they flag no more answers")
+	command.Flags().BoolVar(&allSites, "all-sites", false, "with --forget-silent, do so at every site, as after a restore")
 	return command
 }
 

@@ -127,7 +127,11 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	}
 	options.dryRun = false
 	entered := intake.Resumed
-	return c.fill(ctx, file, "restored "+what, func(ctx context.Context) (*kestrelv1.Intake, error) {
+	next := ""
+	if len(options.homes) == 0 {
+		next = ". Searches are flagged until the agents report again and you run 'kestrel report --forget-silent --all-sites'"
+	}
+	return c.fill(ctx, file, "restored "+what, next, func(ctx context.Context) (*kestrelv1.Intake, error) {
 		intake, err := begin(ctx)
 		if err == nil && !entered {
 			err = claim(true, false)

@@ -169,6 +169,7 @@ func (n *Node) startDirectory() error {
 	n.Steward = steward.New(steward.Config{
 		Site: n.Site.Name, Topology: n.Topology, Network: n.Network, Host: n.Host, Maps: n.Maps, Caller: n.Caller,
 		Prober: probe.New(n.Network, n.Routes, n.Host.Replicas, transport.HasBBR()), Log: n.Log,
+		Incarnation: func() uint64 { return n.membership.Cluster().Incarnation },
 	})
 	n.Steward.Prober.Room, n.Steward.Prober.Disk = n.Host.Room, n.membership.disk
 	n.Metrics.MustRegister(n.Steward)
@@ -181,7 +182,7 @@ func (n *Node) startDirectory() error {
 	})
 	n.Go("genesis", func(ctx context.Context) error { return n.genesis.Run(ctx, n.Steward, n.adopt) })
 	n.Go("charters", func(ctx context.Context) error {
-		n.Steward.WriteCharters(ctx, func() uint64 { return n.membership.Cluster().Incarnation })
+		n.Steward.WriteCharters(ctx)
 		return nil
 	})
 	n.Go("incarnation", n.drawIncarnation)

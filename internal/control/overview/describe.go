@@ -30,6 +30,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)
 	degrade(status, unservedWarnings(s)...)
 	degrade(status, laggingWarnings(s.groups)...)
+	degrade(status, s.obstacles...)
 	explainStalls(status, s.groups)
 	return status
 }
@@ -92,7 +93,7 @@ func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kes
 	for _, entry := range s.atlas.Regions() {
 		region := &kestrelv1.RegionStatus{Name: entry.Name, Quorum: group.ID(entry.Group).String(), Retiring: entry.State != wire.RegionEntry_ACTIVE}
 		for _, site := range s.atlas.Map(group.ID(entry.Group)).GetSites() {
-			sites[site.Name] = &kestrelv1.SiteStatus{Name: site.Name, Duty: kestrelv1.SiteStatus_Duty(site.State)}
+			sites[site.Name] = &kestrelv1.SiteStatus{Name: site.Name, Addr: site.Addr, Duty: kestrelv1.SiteStatus_Duty(site.State)}
 			region.Sites = append(region.Sites, sites[site.Name])
 		}
 		regions = append(regions, region)

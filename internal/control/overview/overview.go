@@ -36,6 +36,8 @@ type Observer struct {
 	Maps     *mapcache.Client
 	Prober   *probe.Prober
 	Caller   *route.Caller
+	// Obstacles says what holds up a new cluster's founding.
+	Obstacles func(context.Context) []string
 
 	looks singleflight.Group
 	// beforeStop makes the looks that cannot be shared take turns.
@@ -49,7 +51,8 @@ type survey struct {
 	fleet  *topology.Topology
 	groups []surveyed
 	// paths holds how each probed site answered.
-	paths map[string]probe.Paths
+	paths     map[string]probe.Paths
+	obstacles []string
 }
 
 type surveyed struct {
@@ -75,10 +78,15 @@ func (o *Observer) look(sites []string) *survey {
 	started, glance := time.Now(), o.Prober.Glance(s.site, s.fleet, s.atlas)
 	var first sync.WaitGroup
 	first.Go(func() { s.groups = o.inspect(glance, s.atlas, sites, firstLook) })
+	first.Go(func() { s.obstacles = o.Obstacles(context.Background()) })
 	for i, paths := range glance.TryPaths(context.Background(), sites) {
 		s.paths[sites[i]] = paths
 	}
 	first.Wait()
+	if o.Maps.Atlas().Root().GetVersion() != s.atlas.Root().GetVersion() {
+		// The founding has gone on, or the node has learned that it is long over.
+		s.obstacles = nil
+	}
 	// Waiting for sites that have just fallen silent takes longer than an election, so what the groups said may be old by now.
 	again := time.Since(started) > secondLook
 	// A look reads the directories. The root may name new regions, and those new cells.

@@ -29,30 +29,15 @@ func (s *Steward) canvass(ctx context.Context, id group.ID, founders []string, d
 	reminded := time.Now()
 	for wait, live := firstFounderPause, true; live; wait, live = min(wait+wait/4, lastFounderPause), sleep.For(ctx, wait) {
 		round, cancel := context.WithTimeout(ctx, founderPatience*wait)
-		echoes := s.Prober.AskDisks(round, founders)
+		r := callRoll(founders, s.Prober.AskDisks(round, founders))
 		cancel()
-		var disks []uint64
-		var silent, unformatted []string
-		for i, echo := range echoes {
-			switch {
-			case echo == nil:
-				silent = append(silent, founders[i])
-			case echo.Disk == 0:
-				unformatted = append(unformatted, founders[i])
-			default:
-				disks = append(disks, echo.Disk)
-			}
-		}
-		if len(disks) < len(founders) {
-			disks = nil
-		}
-		if done(disks) {
+		if done(r.disks) {
 			return
 		}
 		if time.Since(reminded) >= founderReminder {
 			reminded = time.Now()
 			s.Log.Warn("waiting to found a group until all its founders run, on disks that were formatted for this founding",
-				"group", id.String(), "silent", silent, "not_formatted", unformatted)
+				"group", id.String(), "silent", r.silent, "not_formatted", r.unformatted)
 		}
 	}
 }
@@ -71,11 +56,11 @@ func unchartered(atlas directory.Atlas) (quorums []*wire.Quorum) {
 }
 
 // WriteCharters has the node write the charters of the cluster's first groups whenever it leads the root, until all have one.
-func (s *Steward) WriteCharters(ctx context.Context, incarnation func() uint64) {
+func (s *Steward) WriteCharters(ctx context.Context) {
 	for len(unchartered(s.Maps.Atlas())) > 0 {
 		wait := lastFounderPause
 		if status := s.rootReplica(); status.GetLeading() {
-			s.charterWhileLeading(ctx, incarnation())
+			s.charterWhileLeading(ctx, s.Incarnation())
 			wait = firstFounderPause
 		} else if status.GetLeader() == "" && slices.Contains(s.Maps.Atlas().Quorum(group.Root).GetVoters(), s.Site) {
 			wait = firstFounderPause

@@ -113,8 +113,7 @@ func (s *Steward) agreeOnRoot(ctx context.Context, founders []string, adopt func
 			since = time.Now()
 		} else if !named && time.Since(since) >= founderReminder {
 			since = time.Now()
-			s.Log.Error("a founder of the root has had a new disk since others agreed on its old one, so the root cannot start. " +
-				"If the cluster has never served, stop every node, empty every data directory, and format each again with --new-cluster")
+			s.Log.Error(replacedDisk)
 		}
 		return named
 	})

@@ -55,6 +55,8 @@ type Config struct {
 	Caller   *route.Caller
 	Prober   *probe.Prober
 	Log      *slog.Logger
+	// Incarnation is that of the node's cluster, or zero until it has heard of one.
+	Incarnation func() uint64
 }
 
 // Steward runs a task for each group that its node leads.
