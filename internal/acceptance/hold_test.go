@@ -105,6 +105,12 @@ func killBoth(c crew) {
 	c.signal(syscall.SIGKILL)
 }
 
+// pauseBoth leaves no process that could signal the program.
+func pauseBoth(c crew) {
+	c.signal(syscall.SIGSTOP)
+	require.NoError(c, syscall.Kill(c.guard, syscall.SIGSTOP))
+}
+
 func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux lets a process adopt orphans")
@@ -140,6 +146,14 @@ func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 			require.Zero(u, c.working(true))
 			c.signal(syscall.SIGCONT).exits(3)
 			require.Zero(u, c.working(false))
+		},
+		"both-paused": func(u user) {
+			c := u.startCrew("")
+			heir := u.queue(1)
+			pauseBoth(c)
+			heir.event("granted")
+			require.Zero(u, c.working(true))
+			c.signal(syscall.SIGCONT).exits(3)
 		},
 		"lost": func(u user) {
 			c := u.startCrew("")

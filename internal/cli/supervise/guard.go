@@ -43,6 +43,8 @@ type guard struct {
 	// until is when the program must be paused, and killAt, once it is stopping, when it is killed.
 	until, killAt             time.Duration
 	started, paused, stopping bool
+	// wakeAt has the guard run from a time on, even if it has been paused.
+	wakeAt func(time.Duration)
 	// failure says why the program could not start.
 	failure string
 }
@@ -69,7 +71,7 @@ func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) err
 	// A service manager signals every process. Only the holder acts on that.
 	_, restore := NotifyContext(context.Background(), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT)
 	defer restore()
-	g := &guard{family: adopt(), outcomes: to}
+	g := &guard{family: adopt(), outcomes: to, wakeAt: newAlarm()}
 	g.run(readOrders(from))
 	g.killAll()
 	result := outcome{Failure: g.failure}
@@ -135,6 +137,7 @@ func (g *guard) obey(o order) bool {
 	}
 	if o.Until != 0 {
 		g.until = o.Until - haltLead
+		g.wakeAt(g.until)
 	}
 	if o.Stop {
 		g.stop()

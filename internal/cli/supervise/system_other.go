@@ -5,12 +5,16 @@ package supervise
 import (
 	"os"
 	"os/exec"
+	"time"
 )
 
 func executable() (string, error) { return os.Executable() }
 
 // adoptOrphans has no means outside Linux. There an orphan is found only by its process group.
 func adoptOrphans() {}
+
+// newAlarm has no means outside Linux. There only the holder continues a paused guard.
+func newAlarm() (set func(at time.Duration)) { return func(time.Duration) {} }
 
 func childFinder() func(parent int) []int { return scanProcesses() }
 
