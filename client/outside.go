@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"example.com/kestrel/internal/shared/heldwrites"
+)
 
 // outsideWrites are those under a session's fences that are not its own requests. The session's lock guards them.
 type outsideWrites struct {
@@ -37,8 +41,8 @@ func (s *Session) noteOutsideWrite(apart int) (answered func()) {
 	}
 }
 
-// noteWrite tells the client's session that holds a record under a fence, if one does, of a write.
-func (c *Client) noteWrite(key string, fence Fence) (answered func()) {
+// noteWrite tells of a write whoever holds the record under that fence: one of the client's sessions, or else `kestrel hold`.
+func (c *Client) noteWrite(key string, fence Fence, bytes int) (answered func()) {
 	for session := range c.sessions.Range {
 		s := session.(*Session)
 		s.mu.Lock()
@@ -48,5 +52,5 @@ func (c *Client) noteWrite(key string, fence Fence) (answered func()) {
 		}
 		s.unlock()
 	}
-	return func() {}
+	return heldwrites.Tell(key, uint64(fence), bytes)
 }

@@ -156,7 +156,7 @@ func (c *Client) Put(ctx context.Context, key string, value []byte, fence Fence,
 		return 0, failf(ErrInvalid, "%v", err)
 	}
 	request := &kestrelv1.PutRequest{Key: key, Fence: uint64(fence), Value: value, ExpectedVersion: mutation(Mutation{}, options).IfVersion}
-	answered := c.noteWrite(key, fence)
+	answered := c.noteWrite(key, fence, len(value))
 	err = c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		response, err := api.Put(ctx, request)
 		version = response.GetVersion()

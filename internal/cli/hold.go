@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/cli/supervise"
+	"example.com/kestrel/internal/shared/heldwrites"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -88,9 +89,9 @@ func holdCommand() *cobra.Command {
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
 		defer restore()
 		if len(args) > 1 {
-			h.writes = listenForWrites()
-			defer h.writes.close()
-			if h.program, err = supervise.New(args[1:], append(c.environment(), h.writes.setting())...); errors.As(err, new(*exec.Error)) {
+			h.writes = heldwrites.Listen()
+			defer h.writes.Close()
+			if h.program, err = supervise.New(args[1:], append(c.environment(), h.writes.Setting())...); errors.As(err, new(*exec.Error)) {
 				return usagef("%w", err)
 			} else if err != nil {
 				return err
@@ -128,7 +129,7 @@ type holder struct {
 	*connection
 	record  string
 	program *supervise.Program
-	writes  writeNotices
+	writes  heldwrites.Listener
 	events  chan client.Event
 	// closeTime bounds the release; after a TTL the lease is gone anyway.
 	closeTime time.Duration
@@ -179,7 +180,7 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 	var exited <-chan struct{}
 	if h.program != nil {
 		exited = h.program.Gone()
-		go h.writes.forward(h.record, lease.Fence(), lease.NoteWrite)
+		go h.writes.Forward(h.record, uint64(lease.Fence()), lease.NoteWrite)
 	}
 	_ = h.printEvent(client.Granted, lease)
 	if h.program == nil {

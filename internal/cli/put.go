@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"io"
 	"os"
 
@@ -48,11 +47,7 @@ func putCommand() *cobra.Command {
 				return err
 			}
 		}
-		tellHolder(writeSent, args[0], *fence, len(value))
 		version, err := c.Put(ctx, args[0], value, *fence, conditions()...)
-		if err == nil || errors.Is(err, client.ErrVersionMismatch) {
-			tellHolder(writeAnswered, args[0], *fence, len(value))
-		}
 		if err != nil {
 			return err
 		}

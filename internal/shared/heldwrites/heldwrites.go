@@ -1,4 +1,5 @@
-package cli
+// Package heldwrites tells `kestrel hold` of its program's writes. Those that cannot reach the node would otherwise be known to nobody.
+package heldwrites
 
 import (
 	"crypto/rand"
@@ -9,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"example.com/kestrel/client"
 )
 
 const (
@@ -23,37 +22,40 @@ const (
 	writeSent, writeAnswered = "sent", "answered"
 )
 
-// writeNotices is where put tells hold of its program's writes. Those that cannot reach the node would otherwise be known to nobody.
-// The socket is abstract, so that a holder that is killed leaves no file. Only Linux has those: elsewhere conn is nil.
-type writeNotices struct {
+// Listener is the holder's end. Its socket is abstract, so that a holder that is killed leaves no file.
+// Only Linux has those: elsewhere conn is nil.
+type Listener struct {
 	conn   net.PacketConn
 	secret string
 }
 
-func listenForWrites() writeNotices {
+// Listen returns a listener, which hears nothing if the system has no such sockets.
+func Listen() Listener {
 	if runtime.GOOS != "linux" {
-		return writeNotices{}
+		return Listener{}
 	}
 	// A sandbox that allows no such socket must not keep the program from running.
 	conn, _ := net.ListenPacket("unixgram", "@kestrel-hold-"+rand.Text())
-	return writeNotices{conn, rand.Text()}
+	return Listener{conn, rand.Text()}
 }
 
-func (n writeNotices) setting() string {
+// Setting belongs in the program's environment.
+func (n Listener) Setting() string {
 	if n.conn == nil {
 		return holderVariable + "="
 	}
 	return fmt.Sprint(holderVariable, "=", n.conn.LocalAddr(), " ", n.secret)
 }
 
-func (n writeNotices) close() {
+// Close ends Forward.
+func (n Listener) Close() {
 	if n.conn != nil {
 		n.conn.Close()
 	}
 }
 
-// forward calls note for each write under a fence, and what that returns for an answer, until the socket is closed.
-func (n writeNotices) forward(key string, fence client.Fence, note func(bytes int) (answered func())) {
+// Forward calls note for each write under a fence, and what that returns for an answer, until the socket is closed.
+func (n Listener) Forward(key string, fence uint64, note func(bytes int) (answered func())) {
 	for answered, buffer := func() {}, make([]byte, maxNoticeBytes); n.conn != nil; {
 		size, _, err := n.conn.ReadFrom(buffer)
 		if err != nil {
@@ -70,12 +72,17 @@ func (n writeNotices) forward(key string, fence client.Fence, note func(bytes in
 	}
 }
 
-func notice(secret, event, key string, fence client.Fence, bytes int) string {
+func notice(secret, event, key string, fence uint64, bytes int) string {
 	return fmt.Sprintln(bytes, secret, event, key, fence)
 }
 
-// tellHolder passes on an event of a write, if this process runs under hold. The write does not depend on it.
-func tellHolder(event, key string, fence client.Fence, bytes int) {
+// Tell announces a write, if this process runs under hold. The write does not depend on it.
+func Tell(key string, fence uint64, bytes int) (answered func()) {
+	tellHolder(writeSent, key, fence, bytes)
+	return func() { tellHolder(writeAnswered, key, fence, bytes) }
+}
+
+func tellHolder(event, key string, fence uint64, bytes int) {
 	name, secret, held := strings.Cut(os.Getenv(holderVariable), " ")
 	if !held {
 		return

@@ -1,4 +1,4 @@
-package cli
+package heldwrites
 
 import (
 	"fmt"
@@ -13,13 +13,13 @@ func TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has abstract sockets")
 	}
-	notices, heard := listenForWrites(), make(chan string, 8)
-	defer notices.close()
-	go notices.forward("home/key", 7, func(bytes int) func() {
+	notices, heard := Listen(), make(chan string, 8)
+	defer notices.Close()
+	go notices.Forward("home/key", 7, func(bytes int) func() {
 		heard <- fmt.Sprint(writeSent, bytes)
 		return func() { heard <- writeAnswered }
 	})
-	_, setting, _ := strings.Cut(notices.setting(), "=")
+	_, setting, _ := strings.Cut(notices.Setting(), "=")
 	t.Setenv(holderVariable, setting+"guess")
 	tellHolder(writeSent, "home/key", 7, 42)
 	t.Setenv(holderVariable, setting)
@@ -30,12 +30,12 @@ func TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence(t *testing.T) {
 	require.Equal(t, []string{writeSent + "42", writeAnswered}, []string{<-heard, <-heard})
 
 	// A holder that is paused or gone holds no write up.
-	paused := listenForWrites()
-	_, setting, _ = strings.Cut(paused.setting(), "=")
+	paused := Listen()
+	_, setting, _ = strings.Cut(paused.Setting(), "=")
 	t.Setenv(holderVariable, setting)
 	for range 20 {
 		tellHolder(writeSent, "home/key", 7, 42)
 	}
-	paused.close()
+	paused.Close()
 	tellHolder(writeSent, "home/key", 7, 42)
 }
