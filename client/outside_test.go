@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/shared/limits"
 )
@@ -113,4 +114,22 @@ func TestAnsweredOutsideWritesDoNotHideTheSessionsOwnStall(t *testing.T) {
 		}
 		s.a.locked(func() { s.holds(s.a.stalled, "the session is not stalled") })
 	})
+}
+
+func TestAStandbyThatFailsItsCheckSaysSoAndGoesOnWriting(t *testing.T) {
+	for _, holed := range []bool{false, true} {
+		playMetered(t, holed, func(s *scene, _ *atomic.Int32) {
+			lease := s.inherit()
+			s.a.events <- &kestrelv1.EventsResponse{Cursor: at(1, 10, 2), CheckBytes: new(uint32(2 << 10))}
+			for range 10 {
+				time.Sleep(time.Second)
+				s.a.locked(func() { s.holds(s.a.lastRenewal.Narrow == holed && !s.a.stalled, "it said %v", s.a.lastRenewal) })
+			}
+			saved := putAsync(lease, "small")
+			s.a.next().succeed(4)
+			s.is(<-saved, nil)
+			time.Sleep(limits.RequestTimeout)
+			s.a.locked(func() { s.holds(!s.a.lastRenewal.Narrow, "the verdict has outlasted the failover") })
+		})
+	}
 }

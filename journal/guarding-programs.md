@@ -36,3 +36,16 @@ the full grace, but would delay the failover by as much and need a second sessio
 | SIGSTOP | 1.24 to 1.26 s | 1.61 to 1.62 s |
 
 The guard has 4 MB of its own memory. It starts before the acquire, so that a grant does not wait for it.
+
+## A guard that is paused
+
+If the guard was paused, and `hold` then killed or paused too, no process was left to stop the program (`failover/paused-guard-outlives-hold`).
+
+| Option | Why not |
+|---|---|
+| The kernel signals the program at the deadline | A timer signals only its own process, and ends with an exec. A `timerfd` cannot raise a signal |
+| SIGCONT as the guard's signal for its parent's death | It does nothing if both are paused |
+| **A kernel timer that sends the guard SIGCONT** | Chosen |
+
+Each deadline sets it anew, so it never fires while the lease is renewed. It then repeats every 20 ms, and its clock counts a suspend. In the case the program now ends 0.59 s before its heir starts.
+A guard that a debugger or a cgroup has frozen, without its program, is not woken. Nor is one on macOS.

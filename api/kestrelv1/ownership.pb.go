@@ -731,7 +731,9 @@ type RenewRequest struct {
 	// the node that they speak of. Name none once that has been silent for a few seconds.
 	BlockedCells []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`
 	// With no sequence, in Renew: renews nothing, and is only sent back, up to 16 KiB. It shows a stalled client whether large packets cross.
-	Echo          []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The echo for a page's `check_bytes` has not come back. The session inherits only what no other can.
+	Narrow        bool `protobuf:"varint,130,opt,name=narrow,proto3" json:"narrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +815,13 @@ func (x *RenewRequest) GetEcho() []byte {
 		return x.Echo
 	}
 	return nil
+}
+
+func (x *RenewRequest) GetNarrow() bool {
+	if x != nil {
+		return x.Narrow
+	}
+	return false
 }
 
 type RenewResponse struct {
@@ -1036,7 +1045,9 @@ type EventsRequest struct {
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// A repeated grant then has no value or version, unless it may be the first that the
 	// client hears of an acquire. Without this a home's move sends its owners all their values again.
-	BriefRepeats  bool `protobuf:"varint,2,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
+	BriefRepeats bool `protobuf:"varint,2,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
+	// The client heeds `check_bytes`.
+	ChecksApart   bool `protobuf:"varint,130,opt,name=checks_apart,json=checksApart,proto3" json:"checks_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1096,13 @@ func (x *EventsRequest) GetBriefRepeats() bool {
 	return false
 }
 
+func (x *EventsRequest) GetChecksApart() bool {
+	if x != nil {
+		return x.ChecksApart
+	}
+	return false
+}
+
 // EventsResponse is the next events from one cell. Apply them in order, then move the cursor.
 type EventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1094,7 +1112,9 @@ type EventsResponse struct {
 	// connection has disturbed the stream: apply nothing, and open the session again.
 	After *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// Means nothing. A page is filled with it to find out whether a grant would reach the client.
-	Padding       []byte `protobuf:"bytes,20,opt,name=padding,proto3,oneof" json:"padding,omitempty"`
+	Padding []byte `protobuf:"bytes,20,opt,name=padding,proto3,oneof" json:"padding,omitempty"`
+	// In place of padding, for a standby: send an `echo` of this size over a new connection.
+	CheckBytes    *uint32 `protobuf:"varint,130,opt,name=check_bytes,json=checkBytes,proto3,oneof" json:"check_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1175,13 @@ func (x *EventsResponse) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *EventsResponse) GetCheckBytes() uint32 {
+	if x != nil && x.CheckBytes != nil {
+		return *x.CheckBytes
+	}
+	return 0
 }
 
 type SessionEvent struct {
@@ -4066,7 +4093,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\freadable_key\x18\a \x01(\tR\vreadableKey\x12\x19\n" +
 	"\bown_site\x18\b \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\t \x01(\tR\n" +
-	"ownAddress\"\xca\x01\n" +
+	"ownAddress\"\xe3\x01\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -4075,7 +4102,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\astalled\x18\x14 \x01(\bR\astalled\x12\x12\n" +
 	"\x04slow\x18\x15 \x01(\bR\x04slow\x12#\n" +
 	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\x12\x12\n" +
-	"\x04echo\x18\x18 \x01(\fR\x04echo\"\xe6\x02\n" +
+	"\x04echo\x18\x18 \x01(\fR\x04echo\x12\x17\n" +
+	"\x06narrow\x18\x82\x01 \x01(\bR\x06narrow\"\xe6\x02\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
 	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12#\n" +
@@ -4098,18 +4126,22 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
 	"\abarrier\x18\x04 \x01(\x04R\abarrier\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x12\n" +
-	"\x04sent\x18\x06 \x01(\x04R\x04sent\"N\n" +
+	"\x04sent\x18\x06 \x01(\x04R\x04sent\"r\n" +
 	"\rEventsRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12#\n" +
-	"\rbrief_repeats\x18\x02 \x01(\bR\fbriefRepeats\"\xbe\x01\n" +
+	"\rbrief_repeats\x18\x02 \x01(\bR\fbriefRepeats\x12\"\n" +
+	"\fchecks_apart\x18\x82\x01 \x01(\bR\vchecksApart\"\xf5\x01\n" +
 	"\x0eEventsResponse\x12*\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x120\n" +
 	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x1d\n" +
-	"\apadding\x18\x14 \x01(\fH\x01R\apadding\x88\x01\x01B\b\n" +
+	"\apadding\x18\x14 \x01(\fH\x01R\apadding\x88\x01\x01\x12%\n" +
+	"\vcheck_bytes\x18\x82\x01 \x01(\rH\x02R\n" +
+	"checkBytes\x88\x01\x01B\b\n" +
 	"\x06_afterB\n" +
 	"\n" +
-	"\b_padding\"\xed\x01\n" +
+	"\b_paddingB\x0e\n" +
+	"\f_check_bytes\"\xed\x01\n" +
 	"\fSessionEvent\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.kestrel.v1.SessionEvent.KindR\x04kind\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x12\n" +

@@ -375,7 +375,9 @@ type Command struct {
 	// Owners that are cut off. Whoever could get their records is sent a page as large as a grant of them.
 	CheckHeirsOf []uint64 `protobuf:"fixed64,8,rep,packed,name=check_heirs_of,json=checkHeirsOf,proto3" json:"check_heirs_of,omitempty"`
 	// Replaces SavedCell.quotas if it is newer.
-	Quotas        *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Quotas *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	// Standbys that need no such page, since they inherit last in any case. They are in order.
+	LastHeirs     []uint64 `protobuf:"fixed64,130,rep,packed,name=last_heirs,json=lastHeirs,proto3" json:"last_heirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *Command) GetCheckHeirsOf() []uint64 {
 func (x *Command) GetQuotas() *Quotas {
 	if x != nil {
 		return x.Quotas
+	}
+	return nil
+}
+
+func (x *Command) GetLastHeirs() []uint64 {
+	if x != nil {
+		return x.LastHeirs
 	}
 	return nil
 }
@@ -3214,7 +3223,9 @@ type Answer struct {
 	// Of a push: the stream position that it continues from.
 	After uint64 `protobuf:"varint,15,opt,name=after,proto3" json:"after,omitempty"`
 	// Of a stream: means nothing, and is passed on to the client. See Command.check_heirs_of.
-	Padding       []byte               `protobuf:"bytes,16,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding []byte `protobuf:"bytes,16,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The session is checked as a standby, and is not queued for any of the records.
+	ChecksStandby bool                 `protobuf:"varint,130,opt,name=checks_standby,json=checksStandby,proto3" json:"checks_standby,omitempty"`
 	Hosts         []*hostwire.HostList `protobuf:"bytes,70,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3360,6 +3371,13 @@ func (x *Answer) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Answer) GetChecksStandby() bool {
+	if x != nil {
+		return x.ChecksStandby
+	}
+	return false
 }
 
 func (x *Answer) GetHosts() []*hostwire.HostList {
@@ -6032,7 +6050,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\"\xa8\x03\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\"\xc8\x03\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -6044,7 +6062,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
 	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12$\n" +
 	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\x12-\n" +
-	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotasJ\x04\b\t\x10\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x12\x1e\n" +
+	"\n" +
+	"last_heirs\x18\x82\x01 \x03(\x06R\tlastHeirsJ\x04\b\t\x10\n" +
 	"\"\xf5\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -6306,7 +6326,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xc7\x04\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xef\x04\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -6325,7 +6345,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vneeds_bytes\x18\x0e \x01(\rR\n" +
 	"needsBytes\x12\x14\n" +
 	"\x05after\x18\x0f \x01(\x04R\x05after\x12\x18\n" +
-	"\apadding\x18\x10 \x01(\fR\apadding\x12,\n" +
+	"\apadding\x18\x10 \x01(\fR\apadding\x12&\n" +
+	"\x0echecks_standby\x18\x82\x01 \x01(\bR\rchecksStandby\x12,\n" +
 	"\x05hosts\x18F \x03(\v2\x16.kestrel.wire.HostListR\x05hosts\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

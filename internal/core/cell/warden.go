@@ -13,7 +13,7 @@ import (
 const (
 	// A deal names at least this many heirs of a pool, if it has them, and more if they lack room.
 	heirsPerPool = 64
-	// An heir that is slow, or beside an owner that is cut off, counts as so many tiers further off, which puts it behind all others.
+	// An heir beside an owner that is cut off counts as so many tiers further off, and one whose own path is narrow as twice that.
 	slowTiers = 1 << 16
 	// At most this many deals are on their way through the log.
 	maxDeals = 16
@@ -58,6 +58,9 @@ func (c *Cell) judge() bool {
 		command.Recalls = c.state.PlanRecalls(openRecalls, c.standsByID(fit), c.standsByID(steady))
 	}
 	command.CheckHeirsOf = c.heirsToCheck()
+	if len(command.CheckHeirsOf) > 0 {
+		command.LastHeirs = c.register.NarrowSessions()
+	}
 	if command.Deal == nil && len(command.Expire)+len(command.Recalls)+len(command.CheckHeirsOf) == 0 {
 		return false
 	}
@@ -177,7 +180,9 @@ func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
 			if slices.Contains(indispensable, session.Site) {
 				tier++
 			}
-			if c.comesLast(session.ID) || cutSites[session.Site] {
+			if c.comesLast(session.ID) {
+				tier += 2 * slowTiers
+			} else if cutSites[session.Site] {
 				tier += slowTiers
 			}
 			candidates = append(candidates, candidate{session, tier})

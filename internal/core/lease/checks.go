@@ -1,8 +1,15 @@
 package lease
 
+import (
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
 // On a path that drops large packets an heir renews, and never hears of its grant. That takes seconds to show, too
 // many for heirs to find out one after another. So once an owner is cut off, the streams of all who could follow it
-// get a page as large as its grants. Those whom that does not reach count as cut off too, and at the same time.
+// get a page as large as its grants. Waiters whom that does not reach count as cut off too, and at the same time.
+// For a standby it is enough to inherit last.
 
 const (
 	// Every path carries packets of leastCheckBytes, and no ordinary one holds mostCheckBytes.
@@ -17,13 +24,16 @@ var checkPadding [mostCheckBytes]byte
 type check struct {
 	position uint64
 	bytes    int
+	// standby says that the session is in no queue for the records, so that the cell can pass it over.
+	standby bool
 }
 
-func (c check) paddingAfter(position uint64) []byte {
-	if position >= c.position {
-		return nil
+// pad fills a page that follows a position.
+func (c check) pad(page *wire.Answer, after uint64) {
+	if after < c.position {
+		page.Padding = checkPadding[:c.bytes]
+		page.ChecksStandby = c.standby
 	}
-	return checkPadding[:c.bytes]
 }
 
 // estate is what an owner would leave to one pool.
@@ -34,7 +44,7 @@ type estate struct {
 
 func (r *record) grantBytes() int { return len(r.key) + int(r.size) }
 
-func (s *State) checkHeirs(ids []uint64) {
+func (s *State) checkHeirs(ids, last []uint64) {
 	if len(ids) == 0 {
 		return
 	}
@@ -54,8 +64,10 @@ func (s *State) checkHeirs(ids []uint64) {
 				bytes += r.grantBytes()
 			}
 		}
-		// A standby beside such an owner comes last in any case, and may have records whose small writes still pass.
-		if c.room() > 0 && !sites[c.Controller.Site] {
+		waits := bytes >= leastCheckBytes
+		// One that comes last, as any does beside such an owner, may have records whose small writes still pass.
+		_, comesLast := slices.BinarySearch(last, uint64(c.id))
+		if c.room() > 0 && !sites[c.Controller.Site] && !comesLast {
 			for _, left := range estates[c.Controller.Pool] {
 				if bytes < mostCheckBytes && s.mayHold(c, left.largest) {
 					bytes += left.bytes
@@ -63,7 +75,7 @@ func (s *State) checkHeirs(ids []uint64) {
 			}
 		}
 		if bytes >= leastCheckBytes {
-			c.check = check{s.nextPosition(c, true), min(bytes, mostCheckBytes)}
+			c.check = check{s.nextPosition(c, true), min(bytes, mostCheckBytes), !waits}
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestOnlyThoseWhoCouldFollowACutOwnerAreSentAPageAsLargeAsItsGrants(t *testing.T) {
-	const owner, other, waiter, smallWaiter, othersWaiter, standby, beside, full, narrow, stranger = 1, 2, 3, 4, 5, 6, 7, 8, 9, 10
+	const owner, other, waiter, smallWaiter, othersWaiter, standby, beside, full, narrow, last, stranger = 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11
 	for _, restarted := range []bool{false, true} {
 		c := newCell(t)
 		c.ok(write(&wire.Mutation{Key: "h/large", Fence: c.take(owner, "h/large"), Value: make([]byte, 1000)}))
@@ -24,19 +24,21 @@ func TestOnlyThoseWhoCouldFollowACutOwnerAreSentAPageAsLargeAsItsGrants(t *testi
 		}
 		standByAt("far", standby, 1, "pool")
 		standByAt("site", beside, 1, "pool")
+		standByAt("far", last, 1, "pool")
 		standByAt("far", full, 0, "pool")
 		standByAt("far", narrow, 1, "pool", "h/other")
 		standByAt("far", stranger, 1, "another")
 		if restarted {
 			c.restart()
 		}
-		c.command(&wire.Command{CheckHeirsOf: []uint64{owner, 99}})
+		c.command(&wire.Command{CheckHeirsOf: []uint64{owner, 99}, LastHeirs: []uint64{last}})
 
 		padded := map[uint64]int{}
 		for session := uint64(owner); session <= stranger; session++ {
 			query := &wire.StreamQuery{Session: session}
 			if answer, news := c.ask(&wire.Query{Kind: &wire.Query_Stream{Stream: query}}); news {
 				require.Empty(t, answer.Grants)
+				require.Equal(t, session == standby, answer.ChecksStandby)
 				padded[session], query.After = len(answer.Padding), answer.Position
 				_, news = c.ask(&wire.Query{Kind: &wire.Query_Stream{Stream: query}})
 				require.False(t, news)

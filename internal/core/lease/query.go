@@ -280,7 +280,8 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		return true
 	})
 	if s.effort += skipped * scannedEffort; !answer.More && noticesBefore(c.Newest+1) {
-		answer.Position, answer.Padding = c.Newest, c.check.paddingAfter(query.After)
+		answer.Position = c.Newest
+		c.check.pad(answer, query.After)
 	}
 	return answer, true
 }

@@ -138,7 +138,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	for _, recall := range command.Recalls {
 		s.applyRecall(recall)
 	}
-	s.checkHeirs(command.CheckHeirsOf)
+	s.checkHeirs(command.CheckHeirsOf, command.LastHeirs)
 	return answer
 }
 

@@ -239,7 +239,7 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 		return wish, 1
 	case useful && wish.panel != nil && latest.panel == nil && l.attachment != 0:
 		return wish, 1
-	case useful && !recent && (latest.outdatedBy(wish) && l.holds || narrow != l.toldNarrow):
+	case useful && !recent && (latest.outdatedBy(wish) && l.holds || (narrow || s.narrow) != l.toldNarrow):
 		return wish, 1
 	}
 	// Renewals come a little early or late, and the touch should not slip to the next for that.

@@ -368,7 +368,7 @@ func (r *Register) Hear(withdrawal *wire.Withdrawal) {
 	for i, session := range withdrawal.Sessions {
 		e := r.entries[lease.SessionID(session)]
 		// If the backbone was down, everyone was silent, and an heir would have done no better.
-		if e == nil || withdrawal.Supports[i] == 0 || r.now-r.outOfTouchAt < min(e.ttl, limits.DefaultTTL) {
+		if e == nil || withdrawal.Supports[i] == 0 || !withdrawal.Blocked && r.now-r.outOfTouchAt < min(e.ttl, limits.DefaultTTL) {
 			continue
 		}
 		until := r.now + time.Duration(withdrawal.LeftUs[i])*time.Microsecond
@@ -510,6 +510,16 @@ func (r *Register) Standing(session lease.SessionID) Standing {
 func (r *Register) Narrow(session lease.SessionID) bool {
 	e := r.entries[session]
 	return e != nil && e.narrow
+}
+
+// NarrowSessions lists those of which Narrow is true, in order.
+func (r *Register) NarrowSessions() (sessions []uint64) {
+	for _, e := range r.order {
+		if e.narrow {
+			sessions = append(sessions, uint64(e.id))
+		}
+	}
+	return sessions
 }
 
 // Blocked reports whether two sponsors hear the session say that its writes are blocked.

@@ -25,6 +25,8 @@ type session struct {
 	// blocked is what the newest says of its writes to all cells, and provenAt the time of the last that did not.
 	blocked  bool
 	provenAt time.Duration
+	// narrow is what the newest says of large packets.
+	narrow bool
 	// stuck says that it is blocked by this node's narrow links.
 	stuck bool
 	// patience is the silence that its sponsors are asked to allow, until patientUntil.

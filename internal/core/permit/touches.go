@@ -91,7 +91,7 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	wish.state = underWay
 	l.permits = append(l.permits, wish)
 	l.sentAt = now
-	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow()}
+	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow() || l.session.narrow}
 	l.toldNarrow = asked.Narrow
 	if age := now - l.anchor.sentAt + time.Millisecond; l.anchor.index != 0 && age < 2*Longest {
 		asked.After = l.anchor.index

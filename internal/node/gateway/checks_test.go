@@ -18,9 +18,10 @@ func TestAWaiterIsSentALargePageOnceItsOwnerIsCutOff(t *testing.T) {
 	require.Greater(t, len(page.GetPadding()), 1500)
 }
 
-// A known issue: if this waiter's path dropped large packets, that would show only after its grant.
-func TestAWaiterStillGoesUncheckedIfANewCellsOwnerIsCutOffAtOnce(t *testing.T) {
-	require.NotEmpty(t, waitersFirstPage(t, 0).GetEvents())
+func TestAWaiterIsCheckedIfANewCellsOwnerIsCutOffAtOnce(t *testing.T) {
+	page := waitersFirstPage(t, 0)
+	require.Empty(t, page.GetEvents())
+	require.NotEmpty(t, page.GetPadding())
 }
 
 // waitersFirstPage has a large record's owner say that it is stalled, after some healthy renewals.

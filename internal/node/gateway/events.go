@@ -49,6 +49,7 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 	}
 	s.connections.follow(who)
 	s.briefRepeats = request.BriefRepeats
+	s.checksApart = request.ChecksApart
 	s.replaceEvents(wake)
 	s.unlock()
 	defer func() {
@@ -190,7 +191,9 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 	default:
 		r.position, r.early, r.owedSince = answer.Position, false, time.Time{}
 		events := &kestrelv1.EventsResponse{Cursor: s.cursor(l.cell, l.attachment, answer.Position), Events: s.translate(l, answer.Grants)}
-		if len(answer.Padding) > 0 {
+		if answer.ChecksStandby && s.checksApart {
+			events.CheckBytes = new(uint32(len(answer.Padding)))
+		} else if len(answer.Padding) > 0 {
 			events.Padding = answer.Padding
 		}
 		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })

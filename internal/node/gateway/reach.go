@@ -15,6 +15,7 @@ import (
 // here, that its own gets none through.
 func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Blockage) {
 	blocked.Guest = s.guest.Load()
+	blocked.Narrow = renewal.Narrow
 	switch named := len(renewal.BlockedCells); {
 	case renewal.Stalled:
 		blocked.Everywhere = true

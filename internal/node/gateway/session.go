@@ -105,7 +105,8 @@ type session struct {
 	company int
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
-	briefRepeats      bool
+	// These are as in the request for the events.
+	briefRepeats, checksApart bool
 	// owing is the cells whose events the node's holder of permits has been told are overdue.
 	owing []group.ID
 	// blocked is the cells in which it earned no permit at its last renewal, as its client names them.
