@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
 )
 
 // Followers that are at rest do not hear each other. When their leader's region goes dark they are out of touch for
@@ -56,4 +60,68 @@ func TestFailoversWithPermits(t *testing.T) {
 			})
 		})
 	}
+}
+
+// pauseStarvedOwner has an owner with the longest TTL begin just after its site's long outage, on a processor
+// that is overloaded or nearly so. It pauses the owner, and returns when the heir came, from the acquire and from the pause.
+func pauseStarvedOwner(t *testing.T, seed uint64, planted bug) (sinceAcquire, sincePause time.Duration, err error) {
+	w := newWorld(seed, story(t))
+	w.shape, w.quiet, w.bug = threeRegions(), true, planted
+	err = w.play(func() {
+		w.found()
+		s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[0])}
+		s.await(5*time.Second, "the cells to start", func() bool { return w.unsettled() == "" })
+		// Such loss excuses an expiry itself, which leaves the owner's belief to be checked.
+		s.loss = 2 * mildLoss
+		site := s.byName["C2"]
+		s.addController(site, &wire.Controller{Name: "standby", Pool: "other"}, 1)
+		cpu := s.shareProcessor(1, s.sites...)
+		s.runFor(3 * time.Second)
+		calm := cpu.used.Seconds() / 3
+		s.after(11*time.Second, s.network.split(s.at("C2"), s.sites))
+		s.runFor(s.between(11*time.Second, 12*time.Second))
+
+		began := s.now
+		owner := s.addController(site, &wire.Controller{Name: "owner", TtlMs: uint32(limits.MaximumTTL.Milliseconds())}, 0)
+		owner.acquire(key, true, "")
+		s.await(time.Minute, "the grant", func() bool { return owner.holding(key) != nil })
+		cpu.speed = calm * pick(w, 0.5, 0.8, 1.2)
+		works := s.between(0, 10*time.Second)
+		s.clog(site, pick(w, s.spell(), works+s.spell(), time.Minute))
+		s.pauseSite(s.victim(), s.spell())
+		s.pauseSite(site, s.spell())
+		s.runFor(works)
+
+		paused := s.now
+		owner.pause(time.Hour)
+		s.after(s.spell(), func() { cpu.speed = 1 })
+		heir := s.addController(s.byName["B2"], &wire.Controller{Name: "heir"}, 0)
+		s.await(time.Minute, "the heir's turn", func() bool {
+			heir.acquire(key, true, "")
+			return heir.holds(key)
+		})
+		sinceAcquire, sincePause = s.now-began, s.now-paused
+	}).Err
+	return sinceAcquire, sincePause, err
+}
+
+// A TTL counts from the last renewal that was confirmed, or from the acquire if none was, and not from a pause.
+func TestAStarvedOwnerIsReplacedEarlyOnlyOnceItsBeliefHasEnded(t *testing.T) {
+	early, caught := 0, false
+	for seed := range *seedCount / 10 {
+		sinceAcquire, sincePause, err := pauseStarvedOwner(t, *firstSeed+seed, "")
+		require.NoError(t, err, "seed %d", *firstSeed+seed)
+		require.Greater(t, sinceAcquire, limits.MaximumTTL)
+		if sincePause < 9*time.Second {
+			t.Logf("seed %d: the heir came %v after the pause, and %v after the acquire", *firstSeed+seed, sincePause, sinceAcquire)
+			early++
+		}
+		if !caught {
+			_, _, err = pauseStarvedOwner(t, *firstSeed+seed, shortensPermits)
+			broken, _ := errors.AsType[violation](err)
+			caught = broken.rule == oneBeliever
+		}
+	}
+	require.Positive(t, early)
+	require.True(t, caught, "a planted bug makes two believers")
 }
