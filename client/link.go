@@ -82,6 +82,10 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		s.client.mu.Unlock()
 	}
 	s.mu.Lock()
+	if s.controller.TTL == 0 {
+		// Open has yet to return. The session keeps this TTL even if the fleet's changes.
+		s.controller.TTL = time.Duration(opened.TtlMs) * time.Millisecond
+	}
 	if isNew {
 		s.ownSite, s.ownAddress = opened.OwnSite, opened.OwnAddress
 	}

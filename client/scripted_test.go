@@ -143,7 +143,8 @@ func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRe
 	}
 	time.Sleep(d)
 	n.locked(func() { n.opened = r })
-	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: site, ReadableKey: "home/-"}, nil
+	ttl := cmp.Or(r.TtlMs, uint32(limits.DefaultTTL.Milliseconds()))
+	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: site, TtlMs: ttl, ReadableKey: "home/-"}, nil
 }
 
 func (n *scriptedNode) CloseSession(ctx context.Context, _ *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {

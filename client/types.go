@@ -34,7 +34,7 @@ type Location struct {
 type Controller struct {
 	// Name is what others see as the owner, and what a handoff names.
 	Name string
-	// TTL is how long the session may be silent before it loses its leases. Zero means 1.7 s.
+	// TTL is how long the session may be silent before it loses its leases. Zero means the fleet's, by default 1.7 s.
 	TTL time.Duration
 	// Pool names the controllers that inherit this session's records when it dies or closes.
 	Pool string

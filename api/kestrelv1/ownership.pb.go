@@ -423,7 +423,7 @@ type OpenSessionRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty for this node's site. When carrying a session, the site that it was first given.
 	Site string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	// How long the session may stay silent. Zero is the default, 1,700.
+	// How long the session may stay silent. Zero is the fleet's setting, by default 1,700. To open the session again, give what the answer said.
 	TtlMs uint32 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// The pool that inherits this session's records.
 	Pool string `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`

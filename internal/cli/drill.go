@@ -76,6 +76,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.IntVar(&o.Regions, "regions", o.Regions, "the number of regions")
 	shapeFlags(flags, &o.Shape)
 	workloadFlags(flags, &o.Workload)
+	ttlFlag(flags, &o.Shape, &o.Workload)
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "the `fraction` of packets lost between regions, such as 0.01")
 	flags.DurationVar(&o.Jitter, "jitter", o.Jitter, "the most that is added at random to a round trip")
 	flags.DurationVar(&o.SiteRoundTrip, "site-round-trip", o.SiteRoundTrip, "the round trip between two sites of a region, where --loss and --jitter then apply too")
@@ -151,8 +152,16 @@ func workloadFlags(flags *pflag.FlagSet, w *load.Workload) {
 	flags.BoolVar(&w.NearClocks, "trust-near-clocks", w.NearClocks, "searches ask no other region for the time")
 	flags.IntVar(&w.ValueBytes, "value-bytes", w.ValueBytes, "the size of a value")
 	flags.IntVar(&w.MaxValueBytes, "max-value-bytes", 0, "vary values from --value-bytes up to this size")
-	flags.DurationVar(&w.TTL, "ttl", w.TTL, "the sessions' TTL (default: the library's)")
 	flags.IntVar(&w.Capacity, "capacity", 0, "records that each controller may inherit (default: ten controllers' worth)")
+}
+
+func ttlFlag(flags *pflag.FlagSet, s *drill.Shape, w *load.Workload) {
+	const usage = "the sessions' TTL, a `duration`. The fleet's setting follows it as far as the round trips allow (default: 1.7s, or the drill's own)"
+	flags.Func("ttl", usage, func(text string) (err error) {
+		w.TTL, err = time.ParseDuration(text)
+		s.Settings.TTL = w.TTL.Truncate(time.Millisecond)
+		return err
+	})
 }
 
 func progressTo(command *cobra.Command) func(string, ...any) {

@@ -35,6 +35,7 @@ through the drill and prints the result. All exit 0 only if it passed. Use a pri
 	flags.BoolVar(&fleet.ClocksApart, "clocks-apart", false, "give every node and load a monotonic clock of its own, seconds from the next")
 	shapeFlags(flags, &fleet.Shape)
 	workloadFlags(flags, &fleet.Plan.Workload)
+	ttlFlag(flags, &fleet.Shape, &fleet.Plan.Workload)
 	flags.DurationVar(&fleet.Warmup, "warmup", fleet.Warmup, "how long traffic runs before it is measured")
 	flags.DurationVar(&fleet.Calm, "calm", fleet.Calm, "how long traffic is measured before the fault")
 	flags.DurationVar(&fleet.FaultFor, "fault-for", fleet.FaultFor, "how long the fault lasts")

@@ -39,6 +39,7 @@ func drillPlanCommand() *cobra.Command {
 	flags.StringSliceVar(&plan.Loaders, "loaders", nil, "other `hosts` that run the load and the check (default: each machine its own)")
 	shapeFlags(flags, &defaults.Shape)
 	workloadFlags(flags, &plan.Workload)
+	ttlFlag(flags, &defaults.Shape, &plan.Workload)
 	return command
 }
 

@@ -39,11 +39,14 @@ func controllerFlags(command *cobra.Command) *client.Controller {
 	flags := command.Flags()
 	flags.StringVar(&controller.Name, "name", fmt.Sprintf("%s-%d", host, os.Getpid()), "the controller's name, which others see as the owner")
 	flags.Lookup("name").DefValue = "HOST-PID"
-	flags.DurationVar(&controller.TTL, "ttl", limits.DefaultTTL, "how long this process may be silent before it loses its leases")
+	flags.DurationVar(&controller.TTL, "ttl", 0, "how long this process may be silent before it loses its leases (default: the fleet's, usually 1.7s)")
 	flags.StringVar(&controller.Pool, "pool", "", "the pool that inherits the records when this process dies or stops")
-	// To the library zero means the default, and the commands time their closing by the TTL too.
-	command.PreRun = func(*cobra.Command, []string) { controller.TTL = cmp.Or(controller.TTL, limits.DefaultTTL) }
 	return controller
+}
+
+// closeTime is how long a command tries to close its session.
+func closeTime(ttl time.Duration) time.Duration {
+	return cmp.Or(ttl, limits.DefaultTTL)
 }
 
 // printEvent prints a change to a lease. Only a grant shows the value.
@@ -83,7 +86,7 @@ func holdCommand() *cobra.Command {
 	controller := controllerFlags(command)
 	terms := holdFlags(command)
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
-		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
+		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: closeTime(controller.TTL)}
 		controller.Notify, controller.Declines = h.notify, true
 		spoolOutput(command)
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)

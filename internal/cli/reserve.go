@@ -59,7 +59,7 @@ func (c *connection) reserve(ctx context.Context, controller client.Controller, 
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
-	defer func() { _ = closeSession(session, controller.TTL) }()
+	defer func() { _ = closeSession(session, closeTime(controller.TTL)) }()
 	host, lease, err := session.Place(bounded, q, amounts, nil)
 	if err != nil {
 		return unlessStopped(ctx, err)
@@ -80,7 +80,7 @@ func (c *connection) reserve(ctx context.Context, controller client.Controller, 
 				return codedError{exitFenced, fmt.Errorf("the reservation of %q is lost", host.ID)}
 			}
 		case <-ctx.Done():
-			farewell, cancel := context.WithTimeout(context.Background(), controller.TTL)
+			farewell, cancel := context.WithTimeout(context.Background(), closeTime(controller.TTL))
 			// If this fails, the reservation ends with the session.
 			_ = lease.Delete(farewell)
 			cancel()

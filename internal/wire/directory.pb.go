@@ -991,7 +991,9 @@ type PlacementSettings struct {
 	SitesPerCell uint32                 `protobuf:"varint,1,opt,name=sites_per_cell,json=sitesPerCell,proto3" json:"sites_per_cell,omitempty"`
 	VoterSpread  string                 `protobuf:"bytes,2,opt,name=voter_spread,json=voterSpread,proto3" json:"voter_spread,omitempty"`
 	// Unset in settings from 0.3.0, which had another default for sites_per_cell.
-	Revised       bool `protobuf:"varint,3,opt,name=revised,proto3" json:"revised,omitempty"`
+	Revised bool `protobuf:"varint,3,opt,name=revised,proto3" json:"revised,omitempty"`
+	// The fleet's TTL, or zero for the default.
+	TtlMs         uint32 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1047,13 @@ func (x *PlacementSettings) GetRevised() bool {
 		return x.Revised
 	}
 	return false
+}
+
+func (x *PlacementSettings) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
 }
 
 // Change is the one command of a directory. Its entries replace those with the same group or
@@ -2142,11 +2151,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bRETIRING\x10\x01\x12\v\n" +
-	"\aRETIRED\x10\x02\"v\n" +
+	"\aRETIRED\x10\x02\"\x8d\x01\n" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\xfc\x06\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\x12\x15\n" +
+	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\"\xfc\x06\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
 )
 
 const (
@@ -20,12 +23,14 @@ const (
 	votersPerRegion = 2
 )
 
-// Settings are the fleet-wide choices about placement.
+// Settings are the fleet-wide choices about placement and speed.
 type Settings struct {
 	// SitesPerCell is how many sites' homes one cell stores. Zero leaves it to the size of the region.
 	SitesPerCell int `yaml:"sites_per_cell,omitempty"`
 	// VoterSpread counts a quorum's voters in its own region and then in each backup region.
 	VoterSpread string `yaml:"voter_spread,omitempty"`
+	// TTL is that of sessions which name none. One below the default quickens elections too. Zero is the default.
+	TTL time.Duration `yaml:"ttl,omitempty"`
 }
 
 // WithDefaults fills in the settings that are unset.
@@ -33,6 +38,9 @@ func (s Settings) WithDefaults() Settings {
 	s.VoterSpread = cmp.Or(s.VoterSpread, defaultVoterSpread)
 	return s
 }
+
+// SessionTTL is TTL, or the default.
+func (s Settings) SessionTTL() time.Duration { return cmp.Or(s.TTL, limits.DefaultTTL) }
 
 // Cells is how many cells a region with so many sites should have.
 func (s Settings) Cells(sites int) int {
@@ -61,13 +69,19 @@ func (s Settings) Spread() []int {
 	return spread
 }
 
-func (s Settings) validate() error {
+func (s Settings) validate(longestRoundTrip time.Duration) error {
 	if s.SitesPerCell < 0 {
 		return fmt.Errorf("sites_per_cell is %d: it must be at least 1, or 0 for the default", s.SitesPerCell)
 	}
 	if s.Spread() == nil {
 		return fmt.Errorf("voter_spread is %q: it must add up to %d voters with at most %d in a region, such as %s",
 			s.VoterSpread, voters, votersPerRegion, defaultVoterSpread)
+	}
+	if s.TTL > limits.MaximumTTL || s.TTL%time.Millisecond != 0 {
+		return fmt.Errorf("ttl is %v: it must be whole milliseconds, up to %v", s.TTL, limits.MaximumTTL)
+	}
+	if least := limits.LeastFleetTTL(longestRoundTrip); s.SessionTTL() < least {
+		return fmt.Errorf("ttl is %v: with round trips of up to %v it must be at least %v", s.TTL, longestRoundTrip, least)
 	}
 	return nil
 }

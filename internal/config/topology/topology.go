@@ -137,3 +137,13 @@ func (t *Topology) RegionOf(site string) string {
 
 // RoundTrip is the round trip between two regions, and zero inside one.
 func (t *Topology) RoundTrip(from, to string) time.Duration { return t.regions[from].RoundTrips[to] }
+
+// LongestRoundTrip is that between the two regions that are farthest apart.
+func (t *Topology) LongestRoundTrip() (longest time.Duration) {
+	for _, region := range t.Regions {
+		for _, roundTrip := range region.RoundTrips {
+			longest = max(longest, roundTrip)
+		}
+	}
+	return longest
+}

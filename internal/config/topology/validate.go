@@ -44,7 +44,7 @@ func (t *Topology) Validate() error {
 	if err := CheckName(t.Cluster); err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
-	if err := t.Settings.validate(); err != nil {
+	if err := t.Settings.validate(t.LongestRoundTrip()); err != nil {
 		return fmt.Errorf("settings: %w", err)
 	}
 	if err := t.Search.validate(); err != nil {

@@ -104,7 +104,8 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 		return a, err
 	}
 	if settings := directory.SettingsEntry(file.Settings); !proto.Equal(settings, atlas.Root().Settings) {
-		a.change(group.Root, "set sites_per_cell %d and voter_spread %s", settings.SitesPerCell, settings.VoterSpread).Settings = settings
+		a.change(group.Root, "set sites_per_cell %d and voter_spread %s, with a ttl of %v",
+			settings.SitesPerCell, settings.VoterSpread, file.Settings.SessionTTL()).Settings = settings
 	}
 	current, homes := atlas.Topology(file), map[string]bool{}
 	for _, home := range atlas.Root().Homes {

@@ -258,6 +258,7 @@ func (a Atlas) topology(base *topology.Topology, include func(*wire.RegionEntry,
 	fleet.Cluster, fleet.Settings, fleet.Search = base.Cluster, base.Settings, base.Search
 	fleet.Settings.SitesPerCell = int(a.Root().GetSettings().GetSitesPerCell())
 	fleet.Settings.VoterSpread = a.Root().GetSettings().GetVoterSpread()
+	fleet.Settings.TTL = time.Duration(a.Root().GetSettings().GetTtlMs()) * time.Millisecond
 	fleet.Settings = fleet.Settings.WithDefaults()
 	return fleet
 }

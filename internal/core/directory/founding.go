@@ -80,7 +80,10 @@ func RegionEntry(id group.ID, region topology.Region) *wire.RegionEntry {
 
 // SettingsEntry is the settings as the root's map holds them.
 func SettingsEntry(settings topology.Settings) *wire.PlacementSettings {
-	return &wire.PlacementSettings{SitesPerCell: uint32(settings.SitesPerCell), VoterSpread: settings.VoterSpread, Revised: true}
+	return &wire.PlacementSettings{
+		SitesPerCell: uint32(settings.SitesPerCell), VoterSpread: settings.VoterSpread, Revised: true,
+		TtlMs: uint32(settings.TTL.Milliseconds()),
+	}
 }
 
 // Seed is what each founder of a group starts from.

@@ -77,7 +77,7 @@ func (r *Replica) flowsWithin(age time.Duration) bool {
 // watchFlows probes the connections, busy ones too: a follower sends nothing else that is large.
 func (r *Replica) watchFlows() {
 	leader := r.peer(r.election.leaderSite)
-	needed := r.role == raft.StateLeader || r.now-r.election.ledAt > missedAfter || leader != nil && leader.heartbeat.Stalling
+	needed := r.role == raft.StateLeader || r.now-r.election.ledAt > r.Scaled(missedAfter) || leader != nil && leader.heartbeat.Stalling
 	for _, p := range r.peers {
 		switch {
 		case needed && !p.watched:

@@ -15,18 +15,18 @@ import (
 // tail of its log, reach the leader's neighbour after two round trips.
 func (r *Replica) Gone(site string) {
 	e := &r.election
-	if site != e.leaderSite || r.role == raft.StateLeader || !r.ledWithin(suspectAfter) {
+	if site != e.leaderSite || r.role == raft.StateLeader || !r.ledWithin(r.Scaled(suspectAfter)) {
 		return
 	}
 	e.gone = true
-	e.ledAt = min(e.ledAt, r.now-lateAfter)
+	e.ledAt = min(e.ledAt, r.now-r.Scaled(lateAfter))
 	e.patience = patience.Patience{}
 	farthest := time.Duration(0)
 	for _, p := range r.peers {
 		p.heartbeatDue = true
 		farthest = max(farthest, r.distance(p.site))
 	}
-	e.lostAt = min(e.lostAt, r.now+min(max(2*farthest, TickPeriod), 2*TickPeriod)+goneSlack)
+	e.lostAt = min(e.lostAt, r.now+min(max(2*farthest, r.Scaled(TickPeriod)), 2*r.Scaled(TickPeriod))+goneSlack)
 }
 
 // ledWithin reports whether a leader has been heard within a time, and is not known to have gone since.

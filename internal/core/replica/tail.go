@@ -18,12 +18,12 @@ const maxTailBytes = 4 * maxAppendBytes
 // A log that ends in the present term is a prefix of the leader's, so this sends only what the leader could have.
 func (r *Replica) shareTail() {
 	term, last := r.log.last()
-	if r.role != raft.StateFollower || r.leader == 0 || term != r.identity.Term || r.ledWithin(missedAfter) || r.now-r.election.ledAt > suspectAfter {
+	if r.role != raft.StateFollower || r.leader == 0 || term != r.identity.Term || r.ledWithin(r.Scaled(missedAfter)) || r.now-r.election.ledAt > r.Scaled(suspectAfter) {
 		return
 	}
 	survivor := func(p *peer) bool {
 		// A leader that has restarted is a follower in its own term, and must get nothing in its own name.
-		return p.heartbeat.Replica != r.leader && p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+TickPeriod && p.heartbeat.Term == term &&
+		return p.heartbeat.Replica != r.leader && p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+r.Scaled(TickPeriod) && p.heartbeat.Term == term &&
 			r.membership.votes(p.heartbeat.Replica) && r.sound(p.heartbeat.Replica, p.site)
 	}
 	if slices.ContainsFunc(r.peers, func(p *peer) bool { return survivor(p) && r.precedes(p) }) {

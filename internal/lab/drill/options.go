@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/internal/lab/confine"
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/testnet"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 const mostSites, mostCores = 10_000, 1024
@@ -125,6 +126,9 @@ func (s Shape) roundTrips() testnet.Matrix {
 // customize applies the shape's settings and weights to a generated topology.
 func (s Shape) customize(fleet *topology.Topology) {
 	fleet.Settings = s.Settings
+	if s.Settings.TTL != 0 {
+		fleet.Settings.TTL = max(s.Settings.TTL, limits.LeastFleetTTL(fleet.LongestRoundTrip()))
+	}
 	if !s.Uneven {
 		return
 	}

@@ -70,7 +70,7 @@ func (c *controller) String() string { return fmt.Sprintf("%s@%s#%d", c.spec.Nam
 func (w *world) addController(at *site, spec *wire.Controller, capacity uint32) *controller {
 	spec.Site = at.name
 	if spec.TtlMs == 0 {
-		spec.TtlMs = uint32(limits.DefaultTTL.Milliseconds())
+		spec.TtlMs = uint32(w.sessionTTL().Milliseconds())
 	}
 	w.counts.Sessions++
 	c := &controller{caller: w.newCaller(at), session: uint64(w.counts.Sessions), spec: spec, capacity: capacity}

@@ -6,7 +6,6 @@ import (
 
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/replica"
-	"example.com/kestrel/internal/shared/limits"
 )
 
 // troubleLingers is how long after its trouble a controller may take to be heard again.
@@ -44,7 +43,7 @@ func (w *world) blameless(c *controller, cell int) bool {
 // checkExpiry fails if a session has been blameless since before its last confirmed renewal.
 func (w *world) checkExpiry(cell int, session lease.Session) {
 	c := w.controller(uint64(session.ID))
-	if c == nil || session.Held == 0 || session.TTL < limits.DefaultTTL || !w.saneClocks() || w.loss > mildLoss {
+	if c == nil || session.Held == 0 || session.TTL < w.sessionTTL() || !w.saneClocks() || w.loss > mildLoss {
 		return
 	}
 	if k := c.links[cell]; k.attachment == session.Attachment && k.troubledAt+troubleLingers < k.confirmedAt {

@@ -51,6 +51,9 @@ func (w *world) newNetwork() network {
 		n.roundTrips = append(n.roundTrips, make([]time.Duration, w.regions))
 		for other := range region {
 			roundTrip := w.between(80*time.Millisecond, 250*time.Millisecond)
+			if w.near {
+				roundTrip = w.between(10*time.Millisecond, 50*time.Millisecond)
+			}
 			n.roundTrips[region][other], n.roundTrips[other][region] = roundTrip, roundTrip
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // One seed in this many runs directories.
 const directoryEvery = 10
 
+// One in this many has near regions and a short TTL.
+const speedEvery = 7
+
 // Counts says how much happened in a run.
 type Counts struct {
 	Messages, Entries, Faults, DamagedDisks, Returns          int
@@ -56,6 +59,9 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 	w := newWorld(seed, trace)
 	w.shape, w.bug = w.drawShape(), planted
 	w.directories = seed%directoryEvery == 0 && planted == ""
+	if seed%speedEvery == 0 && planted == "" {
+		w.chooseSpeed()
+	}
 	return w.playAtRandom(w.found)
 }
 

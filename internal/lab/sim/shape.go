@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
@@ -16,6 +17,7 @@ const (
 	mildLoss = 0.01
 	// Only chunks this large carry a cell's full table of receipts in good time.
 	largeChunks = 1 << 20
+	shortTTL    = 800 * time.Millisecond
 )
 
 // Home i starts in cell i%2. The first two never move.
@@ -50,6 +52,9 @@ type shape struct {
 	ttls                                      []time.Duration
 	// steadySyncs makes every sync take the whole syncTime.
 	steadySyncs bool
+	// near puts the regions 10 to 50 ms apart. fleetTTL is the topology's setting.
+	near     bool
+	fleetTTL time.Duration
 }
 
 // plainShape is a healthy fleet, for scripted scenarios.
@@ -73,6 +78,15 @@ func (w *world) drawShape() shape {
 		ttls: []time.Duration{limits.DefaultTTL, limits.DefaultTTL, pick(w, limits.MinimumTTL, limits.DefaultTTL, 3*time.Second)},
 	}
 }
+
+// chooseSpeed makes it a fleet with near regions and a short TTL.
+func (s *shape) chooseSpeed() {
+	s.near = true
+	s.fleetTTL = shortTTL
+	s.ttls[0] = shortTTL
+}
+
+func (s *shape) sessionTTL() time.Duration { return cmp.Or(s.fleetTTL, limits.DefaultTTL) }
 
 func (s shape) saneClocks() bool { return s.maxDrift <= saneDrift }
 

@@ -64,12 +64,15 @@ func newCluster(t *testing.T) *cluster {
 
 // newLoneCluster is for a test whose answer must come within the answer's margin, or whose work must fit in one
 // TTL. Under the race detector, the clusters of parallel tests can hold the whole process still.
-func newLoneCluster(t *testing.T) *cluster {
+func newLoneCluster(t *testing.T) *cluster { return newClusterWith(t, topology.Settings{}) }
+
+func newClusterWith(t *testing.T, settings topology.Settings) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, hub: transporttest.NewHub(), nodes: map[string]*testNode{}}
 	t.Cleanup(c.hub.Close)
 	fleet := topologytest.Fleet([]int{2, 2, 2}, func(int, int) time.Duration { return time.Millisecond })
+	fleet.Settings = settings.WithDefaults()
 	listeners := map[string]net.Listener{}
 	for _, region := range fleet.Regions {
 		for i, site := range region.Sites {

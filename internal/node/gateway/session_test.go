@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -183,4 +184,20 @@ func TestDrainPassesRecordsToThePool(t *testing.T) {
 	heir.awaitPush()
 	heir.awaitPush()
 	require.Empty(t, owner.Leases())
+}
+
+func TestASessionThatNamesNoTTLHasTheFleets(t *testing.T) {
+	const fleets, own = 9 * time.Second, 4 * time.Second
+	c := newClusterWith(t, topology.Settings{TTL: fleets})
+	library, err := client.Dial([]string{c.nodes["r0-s1"].addr})
+	require.NoError(t, err)
+	defer library.Close()
+	for named, ttl := range map[time.Duration]time.Duration{0: fleets, own: own} {
+		session, err := library.Open(c.ctx, client.Controller{Name: "owner", TTL: named})
+		require.NoError(t, err)
+		lease, err := session.TryAcquire(c.ctx, fmt.Sprint("east/", ttl))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return time.Until(lease.Deadline()) > ttl*3/4 }, patience, time.Millisecond)
+		require.Less(t, time.Until(lease.Deadline()), ttl)
+	}
 }

@@ -113,7 +113,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	controller := &wire.Controller{
 		Name:     cmp.Or(request.Name, who.Name),
 		Site:     cmp.Or(request.Site, g.config.Site),
-		TtlMs:    cmp.Or(request.TtlMs, uint32(limits.DefaultTTL.Milliseconds())),
+		TtlMs:    cmp.Or(request.TtlMs, uint32(g.config.Topology().Settings.SessionTTL().Milliseconds())),
 		Pool:     request.Pool,
 		Failback: request.Failback,
 		Declines: request.Declines,

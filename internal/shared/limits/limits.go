@@ -90,3 +90,9 @@ func TTL(ttl time.Duration) error {
 func printable(text string) bool {
 	return utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
+
+// LeastFleetTTL is the shortest TTL to which a fleet with such a longest round trip may be set. Its owners then ride out two lost
+// renewals in a row, and its voters a lost heartbeat. Links of 50 ms allow 0.8 s, and any allow the default.
+func LeastFleetTTL(roundTrip time.Duration) time.Duration {
+	return min(3*RenewalPeriod+RenewalPeriod/4+3*roundTrip, DefaultTTL).Truncate(time.Millisecond)
+}
