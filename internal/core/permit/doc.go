@@ -14,7 +14,7 @@
 //  3. One believer. A renewal is confirmed if its TTL ends within a permit, and two of that permit's supports
 //     have answered it, if it names any. A cell ends a session when every permit has run out or lost two supports.
 //  4. Lateness. Whoever has unread input, or has been paused, judges nobody for that time. Whoever is answered late
-//     asks for more time. Nobody sends more.
+//     asks for more time, and a sponsor that sees several nodes late gives it to all. Nobody sends more.
 //
 // Rule 1 alone gives a failover within 15 s, and needs only the record's cell. It is the one rule for every partial
 // failure: no write, no permit. Rule 2 only adds speed. So wherever it is in doubt it does nothing: a sponsor that

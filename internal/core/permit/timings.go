@@ -47,7 +47,8 @@ const (
 )
 
 const (
-	patienceFactor = 3
+	// The third longest gap of a crowd says less of the longest to come than a node's own gap does of its next.
+	patienceFactor, crowdFactor = 3, 8
 	// The hold is at most one part in holdShare of the TTL.
 	holdShare = 5
 	// A withdrawal is sent so many times.
