@@ -43,3 +43,17 @@ Cuts and loss were not tried at this size, since the plain run had failed.
 
 On one machine the calm is 30% cheaper than 0.5.0's, and the gap no longer. Only the 128 machines show the opposite, so only they can say why.
 We ask with a profile of every machine, kernel included, in one run of each build.
+
+| Build | Values delivered p99, s | Write gap p50 / p99 / longest, s | Calm write p50 / p99, ms | Doubts | Nodes' cores | Burst of a heirs' region, core-seconds |
+|---|---|---|---|---|---|---|
+| `d028d2db` | 2.37 | 2.50 / 3.30 / 4.15 | 103 / 190 | 3,333 | 108 | 11 to 13 |
+| 0.5.0 | 2.78 | 2.20 / 4.02 / 9.38 | 103 / 407 | 57,871 | 95 | 9 to 13 |
+
+Both passed. **This time the order was reversed, so the gaps of single runs say more of the machines than of the builds.** The calm's cost is real:
+handshakes took 8 cores where 0.5.0's took 2, since sponsors agree on keys with every voter that they may have to tell. They took 19 at the region's return.
+Only 11 cores were the cells' own work. In the burst the new leaders were the bottleneck, and a fifth of the extra time was page faults.
+
+## Does the grown fleet pass?
+
+One machine holds [100 sites of that density](grown-fleet.md), a thirtieth. What grows with the whole fleet shows only there: 30,000 sessions, their sponsors and surveyors, and cells of 133,000 records.
+By the line it needs 260 of our cores and the tunnels as much again, so we take 128 machines of eight.
