@@ -187,6 +187,21 @@ func TestARegionsCellsShareOutTheirSuccessorsByRoom(t *testing.T) {
 	}
 }
 
+func TestARegionsCellsShareOutTheirThirdVotersWhereThatSlowsNoWrite(t *testing.T) {
+	fleet := topologytest.Fleet([]int{45, 45, 45, 45}, func(int, int) time.Duration { return 80 * time.Millisecond })
+	fleet.Settings.SitesPerCell = 5
+	got := map[string]int{}
+	for _, g := range placement.Genesis(fleet) {
+		if g.ID.IsCell() && g.Region == "r0" {
+			got[fleet.RegionOf(g.Voters[4])]++
+		}
+	}
+	require.Len(t, got, 3)
+	for _, region := range []string{"r1", "r2", "r3"} {
+		require.InDelta(t, 3, got[region], 1, region)
+	}
+}
+
 func TestCellsThatFailOverTogetherShareNoSite(t *testing.T) {
 	for _, sites := range []int{20, 60, 200} {
 		fleet := topologytest.Reference(5, sites)

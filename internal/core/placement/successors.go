@@ -19,38 +19,76 @@ const (
 	roomParts = 6
 )
 
-// successors returns the cycle in which a region's cells take their successors: its two backups and
-// any region as near, each as often as it has room. Every start of the cycle is in proportion too.
-func successors(fleet *topology.Topology, rank []string) []string {
+// backups are the regions in which a cell outlives its own. The successor then leads, and the third makes up the majority.
+type backups struct{ successor, third string }
+
+// backup is a region that can take part in another's failover.
+type backup struct {
+	name string
+	// parts is its room. So many cells have it as their successor, and so many as their third.
+	parts, successors, thirds int
+}
+
+// backupCycle returns the cycle in which a region's cells take their backups. Each region has either
+// role as often as it has room, and every start of the cycle is in proportion too.
+func backupCycle(fleet *topology.Topology, rank []string) (cycle []backups) {
 	if len(rank) < 3 {
 		return nil
 	}
-	type candidate struct {
-		topology.Region
-		parts, taken int
+	near := nearBackups(fleet, rank)
+	for _, each := range near {
+		for range each.parts {
+			successor := nextSeat(near, func(b *backup) int { return b.successors })
+			successor.successors++
+			cycle = append(cycle, backups{successor.name, chooseThird(fleet, rank, near, successor.name)})
+		}
 	}
-	var candidates []*candidate
+	return cycle
+}
+
+// nearBackups lists a region's two backups, and any region as near.
+func nearBackups(fleet *topology.Topology, rank []string) (near []*backup) {
+	var regions []topology.Region
 	largest := 0
 	for _, name := range rank[1:] {
 		region, _ := fleet.Region(name)
-		near := fleet.RoundTrip(rank[1], name) <= fleet.RoundTrip(rank[1], rank[2])+successorTolerance
-		if near && len(region.Sites) >= 2 && len(candidates) < maxSuccessors {
-			candidates, largest = append(candidates, &candidate{Region: region}), max(largest, len(region.Sites))
+		asNear := fleet.RoundTrip(rank[1], name) <= fleet.RoundTrip(rank[1], rank[2])+successorTolerance
+		if asNear && len(region.Sites) >= 2 && len(regions) < maxSuccessors {
+			regions = append(regions, region)
+			largest = max(largest, len(region.Sites))
 		}
 	}
-	total := 0
-	for _, c := range candidates {
-		c.parts = (roomParts*len(c.Sites) + largest/2) / largest
-		total += c.parts
+	for _, region := range regions {
+		near = append(near, &backup{name: region.Name, parts: (roomParts*len(region.Sites) + largest/2) / largest})
 	}
-	cycle := make([]string, total)
-	for i := range cycle {
-		// This is Sainte-Laguë's method of sharing out seats.
-		next := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.parts*(2*b.taken+1), b.parts*(2*a.taken+1)) })
-		cycle[i] = next.Name
-		next.taken++
+	return near
+}
+
+// chooseThird takes the best backup that is not the successor, or in its turn another that slows no calm write and hardly the
+// failover. With three backups at 80 ms, each is the third of as many cells. With one at 80 ms and two at 100, every cell needs that one.
+func chooseThird(fleet *topology.Topology, rank []string, near []*backup, successor string) string {
+	home, usual := rank[0], rank[1]
+	if successor == usual {
+		usual = rank[2]
 	}
-	return cycle
+	calmWrite := func(third string) time.Duration {
+		return min(fleet.RoundTrip(home, successor), fleet.RoundTrip(home, third))
+	}
+	able := slices.DeleteFunc(slices.Clone(near), func(b *backup) bool {
+		slowsFailover := fleet.RoundTrip(successor, b.name) > fleet.RoundTrip(successor, usual)+successorTolerance
+		return b.name == successor || slowsFailover || calmWrite(b.name) > calmWrite(usual)
+	})
+	if len(able) == 0 {
+		return usual
+	}
+	third := nextSeat(able, func(b *backup) int { return b.thirds })
+	third.thirds++
+	return third.name
+}
+
+// nextSeat is Sainte-Laguë's method of sharing out seats.
+func nextSeat(regions []*backup, taken func(*backup) int) *backup {
+	return slices.MaxFunc(regions, func(a, b *backup) int { return cmp.Compare(a.parts*(2*taken(b)+1), b.parts*(2*taken(a)+1)) })
 }
 
 // Succession returns, for a group's voters in their order, the region of the preferred leader and
