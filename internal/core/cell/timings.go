@@ -9,6 +9,8 @@ import (
 const (
 	// A burst of grants is taken to be over this long after an expiry was last near.
 	burstLasts = 2 * time.Second
+	// An owner's expiry waits for those of others for at most one part in gatherShare of its hold. The rest is for the commit.
+	gatherShare = 3
 	// Heirs whose distances from the leader differ by less than this share a tier.
 	tierWidth = 10 * time.Millisecond
 	// A deal that could place nothing is not tried again for this long.

@@ -50,7 +50,7 @@ func (r *Replica) checkpointDue() bool {
 	if t.saving != nil || r.applying.done > 0 || r.snapshots.fetch != nil && r.snapshots.fetch.staged {
 		return false
 	}
-	if len(t.waiting) > 0 || t.saved.Membership.Index < r.membership.Index {
+	if len(t.waiting) > 0 || t.saved.Membership.Index < r.membership.Index && !r.membershipCanWait() {
 		return true
 	}
 	f := &r.footprint
@@ -60,13 +60,25 @@ func (r *Replica) checkpointDue() bool {
 	switch {
 	case r.now-t.takenAt < minCheckpointGap:
 		threshold *= maxCheckpointsJoined
-	case f.Hushed || r.now-r.election.termAt < calmAfterElection:
+	case r.hushed():
 		threshold *= maxCheckpointsPutOff
 	case t.freesLog, f.live > 0 && r.hasState() && f.savedLive-f.live > max(minCheckpointBytes, min(f.live/shrinkParts, f.Disk)):
 		return true
 	}
 	// One checkpoint is written while the next one's log builds up.
 	return t.unsavedBytes >= min(threshold, r.unsavedLimit()/2)
+}
+
+// hushed reports whether a failover's first writes may need the machine.
+func (r *Replica) hushed() bool {
+	return r.footprint.Hushed || r.now-r.election.termAt < calmAfterElection
+}
+
+// membershipCanWait reports whether a new membership need not be saved yet. Only a learner waits for that, or a group
+// that has lost its leader. So to drop a silent voter does not write a whole burst to the store while it is still arriving.
+func (r *Replica) membershipCanWait() bool {
+	needed := len(r.membership.Learners) > 0 || !r.led()
+	return !needed && r.hushed() && r.table.unsavedBytes > min(minCheckpointBytes, r.CheckpointBytes)
 }
 
 // maybeCheckpoint starts a checkpoint if one is due, and returns when to call it again.

@@ -53,18 +53,24 @@ func appendNew(sites []string, site string) []string {
 // Voters returns the voting sites in rank order, and the log index of that membership.
 func (r *Replica) Voters() ([]string, uint64) { return r.membership.voterSites, r.membership.Index }
 
-// VotersHeard yields each voter's region, and how long ago its last heartbeat came.
+// VotersHeard yields each voter's region, and for how long no heartbeat has passed one way or the other.
 func (r *Replica) VotersHeard(yield func(region string, ago time.Duration) bool) {
 	for _, site := range r.membership.voterSites {
 		ago := time.Duration(0)
 		if p := r.peer(site); p != nil {
 			ago = r.now - p.heardAt
+			if !p.heartbeat.HearsYou {
+				ago = max(ago, p.heardAt-p.exchangedAt+r.Scaled(HeardFor))
+			}
 		}
 		if !yield(r.Geography.RegionOf(site), ago) {
 			return
 		}
 	}
 }
+
+// Membership is as of the last entry applied. It must not be changed.
+func (r *Replica) Membership() *wire.Membership { return r.membership.Membership }
 
 // Applied is the index of the last entry applied.
 func (r *Replica) Applied() uint64 { return r.applied }

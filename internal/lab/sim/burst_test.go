@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -41,4 +42,79 @@ func TestAWeakenedCellDealsToItsVotersSitesLast(t *testing.T) {
 			require.True(t, apart.holds(key))
 		})
 	}
+}
+
+// expiries lists the entries that end sessions.
+func (s scene) expiries() (proposals []*wire.Proposal) {
+	for _, p := range s.cell.pages[2:] {
+		if p.entry.GetType() != raftpb.EntryNormal {
+			continue
+		}
+		if proposal := decode[wire.Proposal](p.entry.Data); len(decode[wire.Command](proposal.Command).Expire) > 0 {
+			proposals = append(proposals, proposal)
+		}
+	}
+	return proposals
+}
+
+// The second owner's TTL is a little longer, so its sponsors tell of it in their next message.
+func TestOwnersThatDieTogetherEndInOneEntry(t *testing.T) {
+	for seed := range uint64(12) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			first, _ := s.owner("A2", limits.DefaultTTL)
+			second := s.addController(s.byName["A2"], &wire.Controller{Name: "second", TtlMs: first.spec.TtlMs + 20}, 0)
+			second.acquire("a/2", true, "")
+			waiter := s.waiter("B2")
+			s.runFor(5 * time.Second)
+			first.die()
+			second.die()
+			s.await(limits.DefaultTTL+time.Second/2, "the waiter's turn", func() bool { return waiter.holds(key) })
+			require.Equal(t, 2, s.counts.Expiries)
+			require.Len(t, s.expiries(), 1, "seed %d", seed)
+		})
+	}
+}
+
+func TestTheEndOfAStandbyHoldsUpNoAnswer(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		standby := s.addController(s.byName["C2"], &wire.Controller{Name: "standby", Pool: "pool"}, 10)
+		s.runFor(5 * time.Second)
+		standby.die()
+		s.await(limits.DefaultTTL+time.Second/2, "its end", func() bool { return len(s.expiries()) > 0 })
+		require.Zero(t, s.expiries()[0].HoldUs)
+	})
+}
+
+func TestDroppingAVoterSavesNoCheckpointInTheBurst(t *testing.T) {
+	fleet := threeRegions()
+	fleet.checkpointBytes = 8 << 10
+	scriptIn(t, fleet, 1, func(s scene) {
+		owner, _, _ := s.loseRegion()
+		s.await(2*time.Second, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
+		saved := func() int { return len(s.cell.leader().members[0].disk.checkpoint().Membership.Voters) }
+		s.hoard(owner, 200)
+		s.await(3*time.Second, "four voters", func() bool { return len(s.cell.voters()) == 4 && len(s.cell.halves()) == 1 })
+		s.runFor(time.Second / 2)
+		require.Equal(t, 5, saved())
+		s.await(4*time.Second, "the checkpoint", func() bool { return saved() == 4 })
+	})
+}
+
+func TestAStarvedLeaderStaysIfItsNeighbourIsStarvedToo(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.runFor(10 * time.Second)
+		owner, _ := s.owner("C2", 0)
+		leader := s.cell.leader()
+		var pause func()
+		pause = func() {
+			for _, site := range s.region(leader.region) {
+				s.pauseSite(site, 500*time.Millisecond)
+			}
+			s.after(700*time.Millisecond, pause)
+		}
+		pause()
+		term := leader.members[0].core.Term()
+		s.keepWriting(owner, 20*time.Second, func() {})
+		require.Equal(t, term, leader.members[0].core.Term())
+	})
 }

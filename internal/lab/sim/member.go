@@ -151,6 +151,7 @@ func (m *member) step() {
 	}
 	next := m.driver.Advance()
 	m.dueAt = max(next, now)
+	m.ledger().noteMembership(m.core.Membership())
 	m.ledger().catchUp(m)
 	voters, index := m.core.Voters()
 	s.roster.Learn(cellID(m.cell), voters, index)
