@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -77,6 +78,11 @@ func (n *Node) openPorts() (err error) {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: math.MaxInt64}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	))
+	calls := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "kestrel_client_calls_total", Help: "Calls and streams that clients have begun over gRPC, by method.",
+	}, []string{"method"})
+	n.Metrics.MustRegister(calls)
+	n.GRPC.Began = func(method string) { calls.WithLabelValues(path.Base(method)).Inc() }
 	if !n.Config.Lab.PlainClients {
 		n.ports.grpc = n.gate.Listener(n.ports.grpc)
 		n.ports.http = tls.NewListener(n.gate.Listener(n.ports.http), n.gate.Config("h2", "http/1.1"))

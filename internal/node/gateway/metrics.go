@@ -6,11 +6,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/kestrel/api/kestrelv1"
 )
 
 type metrics struct {
 	operations *prometheus.CounterVec
 	durations  *prometheus.HistogramVec
+	openings   *prometheus.CounterVec
 	grants     prometheus.Counter
 	expiries   prometheus.Counter
 	// These spare a write that succeeds the search for its labels.
@@ -31,6 +34,9 @@ func newMetrics(registry prometheus.Registerer, sessions func() int) *metrics {
 			Name: "kestrel_operation_duration_seconds", Help: "Time from an operation's arrival to its answer.",
 			Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
 		}, []string{"kind"}),
+		openings: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "kestrel_session_openings_total", Help: "Sessions opened on this node: new, carried here or opened again, or as a guest.",
+		}, []string{"kind"}),
 		grants: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kestrel_grants_pushed_total", Help: "Grants pushed to this node's sessions.",
 		}),
@@ -40,6 +46,16 @@ func newMetrics(registry prometheus.Registerer, sessions func() int) *metrics {
 	}
 	m.written, m.writeTimes = m.operations.WithLabelValues(writeKind, "ok"), m.durations.WithLabelValues(writeKind)
 	return m
+}
+
+func (m *metrics) opened(request *kestrelv1.OpenSessionRequest) {
+	kind := "new"
+	if request.Guest {
+		kind = "guest"
+	} else if request.Site != "" {
+		kind = "carried"
+	}
+	m.openings.WithLabelValues(kind).Inc()
 }
 
 func (m *metrics) observe(kind string, started time.Time, err error) {

@@ -146,6 +146,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		return nil, err
 	}
 	s.resume(request)
+	g.metrics.opened(request)
 	g.changed.notify()
 	return &kestrelv1.OpenSessionResponse{
 		Session:         who.token,

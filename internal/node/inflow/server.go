@@ -27,6 +27,8 @@ const (
 type Server struct {
 	*grpc.Server
 	*Meter
+	// Began, if set before the server serves, is told the full name of each call to a method that exists.
+	Began func(method string)
 	codec encoding.CodecV2
 	// clientStreams says of each method whether it has many requests.
 	clientStreams map[string]bool
@@ -60,6 +62,9 @@ func (s *Server) begin(ctx context.Context, info *tap.Info) (context.Context, er
 	streams, known := s.clientStreams[info.FullMethodName]
 	if !known {
 		return nil, status.Errorf(codes.Unimplemented, "unknown method %.200q", info.FullMethodName)
+	}
+	if s.Began != nil {
+		s.Began(info.FullMethodName)
 	}
 	if err := Allow(ctx, info.FullMethodName); err != nil {
 		return nil, err
