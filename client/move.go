@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -19,18 +20,7 @@ func (s *Session) move(from *link, moveTo []string) *link {
 	ctx, cancel := context.WithDeadline(s.life, from.answeredAt.Add(moveTime))
 	s.unlock()
 	defer cancel()
-	go func() {
-		for sleep.For(ctx, limits.RenewalPeriod) && s.awaitPulse(ctx) {
-			s.mu.Lock()
-			request := s.renewal(s.renewals.next(), true)
-			s.unlock()
-			for _, n := range []*node{from.node, from.guestOf} {
-				if n != nil {
-					go s.renewOnce(n, request)
-				}
-			}
-		}
-	}()
+	go s.renewAlone(ctx, from.node, from.guestOf)
 	l := s.reconnect(from.node, moveTo)
 	switch {
 	case l == nil:
@@ -40,6 +30,24 @@ func (s *Session) move(from *link, moveTo []string) *link {
 		l.former, l.leftAt = from.former, from.leftAt
 	}
 	return l
+}
+
+// renewAlone renews without a stream, with each node that is not nil and has answered the last time.
+func (s *Session) renewAlone(ctx context.Context, nodes ...*node) {
+	awaited := make([]atomic.Bool, len(nodes))
+	for sleep.For(ctx, limits.RenewalPeriod) && s.awaitPulse(ctx) {
+		s.mu.Lock()
+		request := s.renewal(s.renewals.next(), true)
+		s.unlock()
+		for i, n := range nodes {
+			if n != nil && !awaited[i].Swap(true) {
+				go func() {
+					defer awaited[i].Store(false)
+					s.renewOnce(n, request)
+				}()
+			}
+		}
+	}
 }
 
 // renewOnce returns the newest renewal that the node has had confirmed.

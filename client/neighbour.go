@@ -1,189 +1,232 @@
 package client
 
+// A session whose node is late renews through a neighbour as well, as its guest. All nodes may be late at once, for want
+// of processor time. So each is asked once and then waited for: no visit is given up or repeated because it is slow.
+
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/shared/limits"
-	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
-	// A neighbour is left for the next when so many renewals in a row have had no answer.
+	// A further neighbour is called when the host has left so many renewals unanswered.
 	nextNeighbourAfter = neighbourAfter + 1
-	// Each further one is called when those before it have had this share of their time to answer.
-	headStartShare = 6
+	// One that has yet to take the guest has one renewal's time for that, and this share of the session's patience.
+	headStartShare = 4
 )
 
-// neighbour renews a session through a second node, which does nothing else for it.
-type neighbour struct {
-	cancel context.CancelFunc
-	// renewals holds the newest that has yet to be sent.
-	renewals chan *kestrelv1.RenewRequest
-	host     atomic.Pointer[node]
-	// news, if set, is called under the session's lock when the neighbour names an attachment that the session did not know.
+// visits is a session's stays as a guest. The session's lock guards it and them.
+type visits struct {
+	session *Session
+	life    context.Context
+	stop    context.CancelFunc
+	made    []*visit
+	// host is the one that gets the renewals, or nil. Unsent is the newest that has found none.
+	host   *visit
+	unsent *kestrelv1.RenewRequest
+	// news, if set, is called when a host names an attachment that the session did not know. The session is then there for nothing else.
 	news func()
 }
 
-// parting reports whether the session is there only for the news.
-func (n *neighbour) parting() bool { return n.news != nil }
+// visit is a stay at one node.
+type visit struct {
+	addr string
+	// node is set once it has taken the guest.
+	node *node
+	// renewals holds the newest that has yet to be sent.
+	renewals chan *kestrelv1.RenewRequest
+	// owed counts the renewals that it has been given since its last word, or for which it has not been open.
+	owed int
+	// failedAt is when it was refused or broke, or zero.
+	failedAt time.Time
+}
 
-// stop returns the node at which the session was last a guest, if any. The neighbour may be nil.
-func (n *neighbour) stop() *node {
-	if n == nil {
+func (s *Session) newVisits(news func()) *visits {
+	vs := &visits{session: s, news: news}
+	vs.life, vs.stop = context.WithCancel(s.life)
+	return vs
+}
+
+// end returns the node at which the session was last a guest, if any. The visits may be nil.
+func (vs *visits) end() *node {
+	if vs == nil {
 		return nil
 	}
-	n.cancel()
-	return n.host.Load()
+	vs.session.mu.Lock()
+	defer vs.session.unlock()
+	vs.stop()
+	if vs.host == nil {
+		return nil
+	}
+	return vs.host.node
 }
 
-func (n *neighbour) renew(request *kestrelv1.RenewRequest) {
+// hostFirst puts the host before the other addresses, since it has the session's permits already. The visits may be nil.
+func (vs *visits) hostFirst(addrs []string) []string {
+	if vs == nil {
+		return addrs
+	}
+	vs.session.mu.Lock()
+	defer vs.session.unlock()
+	if vs.host == nil {
+		return addrs
+	}
+	first := max(slices.Index(addrs, vs.host.addr), 0)
+	return slices.Concat(addrs[first:], addrs[:first])
+}
+
+// renew sends a renewal through one of the nodes.
+func (vs *visits) renew(request *kestrelv1.RenewRequest, addrs []string) {
+	s := vs.session
+	s.mu.Lock()
+	defer s.unlock()
+	answers := func(v *visit) bool {
+		return v != nil && v.node != nil && v.owed < nextNeighbourAfter+s.extraRenewals()
+	}
+	if !answers(vs.host) {
+		if i := slices.IndexFunc(vs.made, answers); i >= 0 {
+			vs.host = vs.made[i]
+		} else {
+			vs.callMore(addrs)
+		}
+	}
+	vs.unsent = request
+	vs.flush()
+}
+
+// callMore calls as many nodes again as have been called, since a TTL has no room for silent ones to be tried one by one.
+// Five neighbours are called at the first, second, third, third and fourth renewal, or further apart where nodes have been slow.
+func (vs *visits) callMore(addrs []string) {
+	s, awaited := vs.session, false
+	for _, v := range vs.made {
+		switch {
+		case v.node != nil:
+		case v.failedAt.IsZero():
+			v.owed++
+			awaited = awaited || v.owed <= s.extraRenewals()/headStartShare
+		case time.Since(v.failedAt) >= s.patience.Extra():
+			v.failedAt = time.Time{}
+			go vs.stay(v)
+		}
+	}
+	if awaited {
+		return
+	}
+	most := max(2*len(vs.made), 1)
+	for _, addr := range addrs {
+		called := slices.ContainsFunc(vs.made, func(v *visit) bool { return v.addr == addr })
+		if !called && len(vs.made) < most {
+			v := &visit{addr: addr, renewals: make(chan *kestrelv1.RenewRequest, 1)}
+			vs.made = append(vs.made, v)
+			go vs.stay(v)
+		}
+	}
+}
+
+// flush gives the host the newest renewal, in place of any that has yet to leave.
+func (vs *visits) flush() {
+	if vs.host == nil || vs.unsent == nil {
+		return
+	}
 	select {
-	case <-n.renewals:
+	case <-vs.host.renewals:
 	default:
 	}
-	n.renewals <- request
+	vs.host.renewals <- vs.unsent
+	vs.host.owed++
+	vs.unsent = nil
 }
 
-// host is a neighbour that has been told of the session, when that had had so many attachments.
-type host struct {
-	*node
-	attached uint64
-}
-
-// callNeighbour renews through one of the nodes for as long as that answers, and then through the next.
-func (s *Session) callNeighbour(addrs []string, news func()) *neighbour {
-	ctx, cancel := context.WithCancel(s.life)
-	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1), news: news}
-	go func() {
-		for pause := redialPause; ctx.Err() == nil; {
-			began := time.Now()
-			if h, found := s.findHost(ctx, addrs, second.parting()); found {
-				s.renewAsGuest(ctx, h, second)
-				next := slices.Index(addrs, h.addr) + 1
-				addrs = slices.Concat(addrs[next:], addrs[:next])
-			}
-			pause = s.pauseAfterVisit(pause, began)
-			sleep.For(ctx, pause)
-		}
-	}()
-	return second
-}
-
-// pauseAfterVisit doubles after each visit that has had no renewal confirmed. Where all nodes are slow, every one costs them a session's opening.
-func (s *Session) pauseAfterVisit(last time.Duration, began time.Time) time.Duration {
-	s.mu.Lock()
-	defer s.unlock()
-	if s.guestConfirmedAt.After(began) || s.patience.Extra() == 0 {
-		return redialPause
-	}
-	return min(max(2*last, time.Since(began)), mostEscapePause)
-}
-
-// findHost returns the first node to take the session as a guest. A TTL has no room for the silent ones to
-// be given up one by one. Where nodes have been slow the calls are further apart, since more would not help.
-func (s *Session) findHost(ctx context.Context, addrs []string, parting bool) (h host, found bool) {
-	ctx, cancel := context.WithCancel(ctx)
+// stay makes a visit, until it fails or all end.
+func (vs *visits) stay(v *visit) {
+	s := vs.session
+	ctx, cancel := context.WithCancel(vs.life)
 	defer cancel()
-	headStart := time.Duration(s.neighbourPatience()) * limits.RenewalPeriod / headStartShare
-	answers := make(chan host, len(addrs))
-	for called, failed := 0, 0; failed < len(addrs) && ctx.Err() == nil; {
-		var next <-chan time.Time
-		if called < len(addrs) {
-			go func(addr string) { answers <- s.visit(ctx, addr, parting) }(addrs[called])
-			called, next = called+1, time.After(headStart)
-		}
-		select {
-		case h = <-answers:
-			if h.node != nil {
-				return h, true
-			}
-			failed++
-		case <-next:
-		}
-	}
-	return host{}, false
-}
-
-// visit returns no node if that does not take the guest in time.
-func (s *Session) visit(ctx context.Context, addr string, parting bool) host {
-	n, err := s.client.node(addr)
+	defer vs.noteOpen(v, nil)
+	n, err := s.client.node(v.addr)
 	if err != nil {
-		return host{}
+		return
 	}
-	attached, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.forRenewals()), parting)
+	api, parting := kestrelv1.NewOwnershipClient(n.forRenewals()), vs.news != nil
+	attached, err := s.openAsGuest(ctx, api, parting)
 	if err != nil {
-		return host{}
+		return
 	}
-	return host{n, attached}
-}
-
-// neighbourPatience is how many renewals a neighbour may take to answer.
-func (s *Session) neighbourPatience() int64 {
-	s.mu.Lock()
-	defer s.unlock()
-	return int64(nextNeighbourAfter + s.extraRenewals())
-}
-
-// openAsGuest tells a neighbour of the session's attachments, and returns how many it had had by then.
-func (s *Session) openAsGuest(ctx context.Context, api kestrelv1.OwnershipClient, parting bool) (attached uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(s.neighbourPatience())*limits.RenewalPeriod)
-	defer cancel()
-	attached = s.attached.Load()
-	request := s.openRequest()
-	request.Guest, request.Parting, request.Capacity, request.MovingHomes = true, parting, 0, nil
-	_, err = api.OpenSession(ctx, request)
-	return attached, err
-}
-
-func (s *Session) renewAsGuest(ctx context.Context, h host, second *neighbour) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	api, attached := kestrelv1.NewOwnershipClient(h.forRenewals()), h.attached
-	second.host.Store(h.node)
 	stream, err := api.KeepAlive(ctx, grpc.ForceCodecV2(kestrelv1.Codec{}))
 	if err != nil {
 		return
 	}
-	var unanswered atomic.Int64
 	go func() {
 		defer cancel()
 		for response, err := stream.Recv(); err == nil; response, err = stream.Recv() {
-			waiting := unanswered.Swap(0)
-			s.mu.Lock()
-			if waiting > 0 && waiting <= neighbourAfter {
-				s.guestAnsweredAt = time.Now()
-			}
-			known := s.attached.Load()
-			for _, confirmation := range response.Confirmations {
-				s.confirm(confirmation)
-				s.guestConfirmedAt = time.Now()
-				s.guestConfirmed = max(s.guestConfirmed, confirmation.Sequence)
-			}
-			if second.news != nil && s.attached.Load() != known {
-				second.news()
-			}
-			s.unlock()
+			vs.hear(v, response)
 		}
 	}()
-	for {
+	vs.noteOpen(v, n)
+	for err == nil {
 		select {
-		case request := <-second.renewals:
-			if unanswered.Add(1) > s.neighbourPatience() || stream.Send(request) != nil {
-				return
-			}
-			if attached != s.attached.Load() {
-				if attached, err = s.openAsGuest(ctx, api, second.parting()); err != nil {
-					return
-				}
+		case request := <-v.renewals:
+			err = stream.Send(request)
+			if err == nil && attached != s.attached.Load() {
+				attached, err = s.openAsGuest(ctx, api, parting)
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// noteOpen says that a node has taken the guest, or with nil that the visit has failed.
+func (vs *visits) noteOpen(v *visit, at *node) {
+	vs.session.mu.Lock()
+	defer vs.session.unlock()
+	v.node = at
+	if at == nil {
+		v.failedAt = time.Now()
+		if vs.host == v {
+			vs.host = nil
+		}
+		return
+	}
+	v.owed = 0
+	if vs.host == nil {
+		vs.host = v
+		vs.flush()
+	}
+}
+
+func (vs *visits) hear(v *visit, response *kestrelv1.RenewResponse) {
+	s := vs.session
+	s.mu.Lock()
+	defer s.unlock()
+	if vs.news == nil {
+		s.noteSlow(response)
+		s.guestHeardAt = time.Now()
+		if v.owed > 0 && v.owed <= neighbourAfter && !response.OnlySlow {
+			s.guestPromptAt = s.guestHeardAt
+		}
+	}
+	v.owed = 0
+	known := s.attached.Load()
+	for _, confirmation := range response.Confirmations {
+		s.confirm(confirmation)
+		s.guestConfirmed = max(s.guestConfirmed, confirmation.Sequence)
+	}
+	if vs.news != nil && s.attached.Load() != known {
+		vs.news()
+	}
+}
+
+// openAsGuest tells a neighbour of the session's attachments, and returns how many it had had by then.
+func (s *Session) openAsGuest(ctx context.Context, api kestrelv1.OwnershipClient, parting bool) (attached uint64, err error) {
+	attached = s.attached.Load()
+	request := s.openRequest()
+	request.Guest, request.Parting, request.Capacity, request.MovingHomes = true, parting, 0, nil
+	_, err = api.OpenSession(ctx, request)
+	return attached, err
 }

@@ -62,9 +62,12 @@ type scriptedNode struct {
 	sites   map[string]string
 	drains  []error
 	// blockedCells goes with blocked.
-	blockedCells []uint64
-	lastRenewal  *kestrelv1.RenewRequest
-	renewals     int
+	blockedCells       []uint64
+	lastRenewal        *kestrelv1.RenewRequest
+	renewals, openings int
+	// These go with every answer to a renewal.
+	onlySlow bool
+	grace    time.Duration
 }
 
 // request is an operation that waits for the test's answer.
@@ -135,6 +138,7 @@ func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRe
 	var d time.Duration
 	site, clash := cmp.Or(r.Site, n.site), false
 	n.locked(func() {
+		n.openings++
 		n.sites[r.Session] = cmp.Or(n.sites[r.Session], site)
 		d, clash = n.openTakes, n.sites[r.Session] != site
 	})
@@ -212,7 +216,7 @@ func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) err
 			n.locked(func() {
 				n.renewed, n.nodeWorks, n.stalled = renewal.Sequence, renewal.NodeWorks, renewal.Stalled
 				n.lastRenewal, n.renewals = renewal, n.renewals+1
-				word := &kestrelv1.RenewResponse{Blocked: n.blocked, BlockedCells: n.blockedCells}
+				word := &kestrelv1.RenewResponse{Blocked: n.blocked, BlockedCells: n.blockedCells, OnlySlow: n.onlySlow, GraceMs: uint32(n.grace.Milliseconds())}
 				for _, c := range n.confirming {
 					word.Confirmations = append(word.Confirmations,
 						&kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Barrier: c.Barrier, Sent: c.Sent, Sequence: renewal.Sequence})

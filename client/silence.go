@@ -21,6 +21,8 @@ const (
 	probePatience = 5 * time.Second
 	// firstAnswer is how long the first call on an idle connection has to make a probe needless.
 	firstAnswer = 250 * time.Millisecond
+	// probeService is one that no node has. A node says so at once, where for its own health it would ask a cell.
+	probeService = "probe"
 )
 
 // silenceWatch closes a connection whose node has frozen or vanished, on which a watch would wait
@@ -143,7 +145,7 @@ func sendProbe(ctx context.Context, conn *grpc.ClientConn, patience time.Duratio
 		return false, false
 	}
 	timeUp := time.AfterFunc(patience, cancel)
-	if probe.SendMsg(&healthpb.HealthCheckRequest{}) == nil {
+	if probe.SendMsg(&healthpb.HealthCheckRequest{Service: probeService}) == nil {
 		answered = !transient(probe.RecvMsg(&healthpb.HealthCheckResponse{}))
 	}
 	return answered, !timeUp.Stop()

@@ -828,8 +828,11 @@ type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For 3 s the node has got no write through to one of the session's cells, or no events from it. Another may do better.
 	Blocked bool `protobuf:"varint,20,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	// Never set.
+	// The node is short of processor time on a full machine. Whatever is asked of it again, or moved to it, makes it later.
 	OnlySlow bool `protobuf:"varint,22,opt,name=only_slow,json=onlySlow,proto3" json:"only_slow,omitempty"`
+	// The node's machine is full, and it has lately been late, so it may be this much later than usual at no cost of a lease.
+	// Wait so much longer before turning to another. While this is set, a TTL of the default or more needs only every second renewal.
+	GraceMs uint32 `protobuf:"varint,25,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	// With blocked: which cells.
 	BlockedCells []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`
 	// Set when the neighbours of OpenSessionResponse have changed.
@@ -892,6 +895,13 @@ func (x *RenewResponse) GetOnlySlow() bool {
 		return x.OnlySlow
 	}
 	return false
+}
+
+func (x *RenewResponse) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
+	}
+	return 0
 }
 
 func (x *RenewResponse) GetBlockedCells() []uint64 {
@@ -4103,10 +4113,11 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04slow\x18\x15 \x01(\bR\x04slow\x12#\n" +
 	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\x12\x12\n" +
 	"\x04echo\x18\x18 \x01(\fR\x04echo\x12\x17\n" +
-	"\x06narrow\x18\x82\x01 \x01(\bR\x06narrow\"\xe6\x02\n" +
+	"\x06narrow\x18\x82\x01 \x01(\bR\x06narrow\"\x81\x03\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
-	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12#\n" +
+	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12\x19\n" +
+	"\bgrace_ms\x18\x19 \x01(\rR\agraceMs\x12#\n" +
 	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x15 \x03(\tR\n" +

@@ -85,6 +85,7 @@ func (s *session) uses(l *lane) bool {
 // plan gives each link its panel, and drops whatever no permit needs any more.
 func (h *Holder) plan(now time.Duration) {
 	h.planAt = now + touchGap
+	h.changed = nil
 	h.cells = slices.DeleteFunc(h.cells, func(c *cell) bool { return len(c.links) == 0 && len(c.pending) == 0 })
 	for _, c := range h.cells {
 		c.posts, c.known = h.geography.Posts(c.id)
@@ -97,6 +98,19 @@ func (h *Holder) plan(now time.Duration) {
 		h.planSession(now, s)
 	}
 	h.lanes = slices.DeleteFunc(h.lanes, func(l *lane) bool { return !l.used })
+}
+
+// planChanged gives new links their panels, at a cost that does not grow with the node's other sessions.
+func (h *Holder) planChanged(now time.Duration) {
+	for _, s := range h.changed {
+		for _, l := range s.links {
+			if !l.cell.known {
+				l.cell.posts, l.cell.known = h.geography.Posts(l.cell.id)
+			}
+		}
+		h.planSession(now, s)
+	}
+	h.changed = nil
 }
 
 func (h *Holder) planSession(now time.Duration, s *session) {

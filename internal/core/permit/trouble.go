@@ -26,6 +26,15 @@ func (h *Holder) Overdue(now time.Duration, id uint64) (cells []group.ID) {
 	return cells
 }
 
+// Grace is how much more silence than its TTL a session's sponsors have been asked to allow.
+func (h *Holder) Grace(now time.Duration, id uint64) time.Duration {
+	s := h.session(id)
+	if s == nil {
+		return 0
+	}
+	return max(s.patienceAt(now)-s.ttl, 0)
+}
+
 // Trouble is what an operator should know of a node's permits.
 type Trouble struct {
 	// Cut lists the cells that have answered no touch for so long that their permits are about to run out.

@@ -35,14 +35,13 @@ func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Bloc
 // Its client is told, and may find a node that does better.
 func (s *session) noteBlocked(overdue []group.ID, now time.Time) {
 	s.blocked = nil
-	if threads.Strain().Swamped() {
-		// The answers are likely here and unread, and the client's search would be more work for all.
-		return
-	}
 	for cell, l := range s.links {
 		if l.attached() && (slices.Contains(overdue, cell) || l.owedFor(now) >= permit.OverdueAfter) {
 			s.blocked = append(s.blocked, s.incarnation.public(cell))
 		}
+	}
+	if len(s.blocked) > 0 && !s.server.scouts.admit(s.who.session, threads.Strain(), now) {
+		s.blocked = nil
 	}
 }
 

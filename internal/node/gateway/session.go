@@ -111,6 +111,8 @@ type session struct {
 	owing []group.ID
 	// blocked is the cells in which it earned no permit at its last renewal, as its client names them.
 	blocked []uint64
+	// grace is how much more silence than usual its sponsors then allowed.
+	grace time.Duration
 	// pages is the events that wait to be sent, at most one answer for each link.
 	pages []page
 	// answers has yet to be confirmed to the cells, and withdrawn holds the leases that are about to be cancelled.
@@ -162,6 +164,9 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	s.mu.Lock()
 	defer s.unlock()
 	s.renewedAt, s.capacity, s.draining = time.Now(), int(request.Capacity), request.Draining
+	if request.Parting && !s.guest.Load() && len(s.blocked) > 0 {
+		s.server.scouts.escaped(s.renewedAt)
+	}
 	s.guest.Store(request.Guest)
 	if s.presence = nil; !request.Guest {
 		s.presence = localPresence(request.Presence)

@@ -19,7 +19,6 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/node/inflow"
-	"example.com/kestrel/internal/node/threads"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -122,12 +121,6 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	controller.OwnAddress, controller.AddressUnlisted = g.ownAddress(request, controller)
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
-	}
-	strain := threads.Strain()
-	tooLate := strain.Swamped() && strain.Longest > limits.DefaultTTL/2
-	if request.Guest && !request.Parting && tooLate {
-		// It would not be confirmed in time here either, and its cells and sponsors would cost new connections.
-		return nil, failf(kestrelv1.Failure_REFUSED, "the node is too short of CPU to take a guest")
 	}
 	if err := g.checkUnverified(who, len(request.Cursors)); err != nil {
 		return nil, err

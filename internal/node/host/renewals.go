@@ -51,15 +51,17 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 	r.holder.with(func(time.Duration) { r.holder.core.Unfollow(session, cell) })
 }
 
-// Renew passes on a controller's renewal. It returns those of the session's cells that give this node no permits.
-func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID) {
+// Renew passes on a controller's renewal. It returns those of the session's cells that give this node no permits,
+// and its [permit.Holder.Grace].
+func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace time.Duration) {
 	r.holder.with(func(now time.Duration) {
 		blocked.Cells = slices.Concat(blocked.Cells, r.holder.behind[session])
 		r.holder.core.SetBeat(now + untilWallBeat(permit.Cycle))
 		r.holder.core.Renew(now, session, sequence, blocked)
 		overdue = r.holder.core.Overdue(now, session)
+		grace = r.holder.core.Grace(now, session)
 	})
-	return overdue
+	return overdue, grace
 }
 
 // UntilBeat is how long controllers should wait with their next renewals.

@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+)
+
+// counts returns how many openings and renewals a node gets while something runs.
+func (n *scriptedNode) counts(during func()) (openings, renewals int) {
+	n.locked(func() { openings, renewals = -n.openings, -n.renewals })
+	during()
+	n.locked(func() { openings, renewals = openings+n.openings, renewals+n.renewals })
+	return openings, renewals
+}
+
+func TestWhereAllNodesAreLateEachIsAskedOnce(t *testing.T) {
+	for name, slow := range map[string]func(*scriptedNode){
+		"silent":       func(n *scriptedNode) { n.hung = true },
+		"slow to open": func(n *scriptedNode) { n.hung, n.openTakes = true, 3*time.Second },
+		"unconfirmed":  func(n *scriptedNode) { n.confirming = nil },
+	} {
+		playWithNeighbour(t, func(s *scene) {
+			s.a.locked(func() { slow(s.a) })
+			s.b.locked(func() { slow(s.b) })
+			var atOther int
+			atOwn, _ := s.a.counts(func() { atOther, _ = s.b.counts(func() { time.Sleep(time.Minute) }) })
+			s.holds(atOwn == 0 && atOther == 1 && !s.moved(), "%s: %d openings at the own node, and %d at the other", name, atOwn, atOther)
+		})
+	}
+}
+
+func TestASilentNodeIsLeftEvenForASlowOne(t *testing.T) {
+	playWithNeighbour(t, func(s *scene) {
+		s.b.locked(func() { s.b.onlySlow = true })
+		s.a.locked(func() { s.a.hung = true })
+		time.Sleep(4 * time.Second)
+		s.holds(!s.moved(), "the session has hurried to a node that is short of time")
+		time.Sleep(1500 * time.Millisecond)
+		s.holds(s.moved(), "the session has not moved")
+		s.told()
+	})
+}
+
+func TestANodeWithGraceIsAskedLessAndWaitedFor(t *testing.T) {
+	const grace = 3 * time.Second
+	playWithNeighbour(t, func(s *scene) {
+		s.a.locked(func() { s.a.grace = grace })
+		time.Sleep(time.Second + limits.RenewalPeriod/2)
+		_, renewals := s.a.counts(func() { time.Sleep(10 * time.Second) })
+		s.holds(renewals == 25, "the node got %d renewals", renewals)
+		s.told()
+
+		s.a.locked(func() { s.a.hung = true })
+		early, _ := s.b.counts(func() { time.Sleep(grace) })
+		_, later := s.b.counts(func() { time.Sleep(time.Second) })
+		s.holds(early == 0 && later > 0, "the neighbour had %d openings within the grace, and %d renewals after it", early, later)
+	})
+}
