@@ -154,7 +154,7 @@ func (t *Transport) authenticate(conn *tls.Conn, socket *corkedConn) (*stream, e
 	case state.NegotiatedProtocol != protocol:
 		return nil, errOtherRelease
 	}
-	return &stream{conn: conn, socket: socket, proof: proof, ours: stamp(t.stamps.Load()), signal: make(chan struct{}, 1), named: new(atomic.Bool)}, nil
+	return &stream{conn: conn, socket: socket, proof: proof, ours: stamp(t.stamps.Load()), written: make(chan struct{}), named: new(atomic.Bool)}, nil
 }
 
 // isOutage tells a peer that is down or out of reach from one that says no.

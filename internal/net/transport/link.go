@@ -90,6 +90,14 @@ func (l *link) advance() {
 	}
 }
 
+func (l *link) wakeAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.streams {
+		s.wake()
+	}
+}
+
 func (l *link) needsDial() bool {
 	wanted := len(l.waiting) > 0 || l.keepers > 0 || l.padding > 0
 	if l.lane == LaneDatagram {

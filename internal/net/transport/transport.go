@@ -127,6 +127,7 @@ func (t *Transport) Close() error {
 	t.spawnMu.Lock()
 	t.cancel()
 	t.spawnMu.Unlock()
+	t.eachLink((*link).wakeAll)
 	err := errors.Join(t.listener.Close(), t.socket.Close())
 	overdue := time.AfterFunc(closeTimeout, func() {
 		t.eachLink(func(l *link) { l.abortIf(func(*stream) bool { return true }) })
