@@ -418,6 +418,9 @@ func (e *entry) lostAt(permit saved) time.Duration {
 
 // missedSince is when two sponsors had said that the session is silent, or Never.
 func (e *entry) missedSince(now time.Duration) time.Duration {
+	if len(e.notices) == 0 {
+		return Never
+	}
 	return e.second(e.newestNamed(), func(n notice) time.Duration {
 		if n.withdrawn && (n.at > e.touchedAt || e.newest().names != nil) || !n.withdrawn && now < n.until {
 			return n.at
@@ -438,6 +441,11 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 	for _, e := range r.order {
 		if r.now >= e.dueAt {
 			e.servedWhenDue = min(e.servedWhenDue, r.served-(r.now-max(e.dueAt, r.servingSince)))
+		}
+		// A touch is due at least settleTime before its permit ends, so most permits need not be read.
+		if at := e.dueAt + settleTime - early; len(e.notices) == 0 && r.now < min(e.dueAt, at) {
+			next = min(next, at)
+			continue
 		}
 		verdict := Verdict{Session: e.id}
 		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds(nil)

@@ -53,8 +53,8 @@ func appendNew(sites []string, site string) []string {
 // Voters returns the voting sites in rank order, and the log index of that membership.
 func (r *Replica) Voters() ([]string, uint64) { return r.membership.voterSites, r.membership.Index }
 
-// VotersHeard yields each voter's region, and for how long no heartbeat has passed one way or the other.
-func (r *Replica) VotersHeard(yield func(region string, ago time.Duration) bool) {
+// VotersHeard yields, for each voter, for how long no heartbeat has passed one way or the other.
+func (r *Replica) VotersHeard(yield func(ago time.Duration) bool) {
 	for _, site := range r.membership.voterSites {
 		ago := time.Duration(0)
 		if p := r.peer(site); p != nil {
@@ -63,7 +63,7 @@ func (r *Replica) VotersHeard(yield func(region string, ago time.Duration) bool)
 				ago = max(ago, p.heardAt-p.exchangedAt+r.Scaled(HeardFor))
 			}
 		}
-		if !yield(r.Geography.RegionOf(site), ago) {
+		if !yield(ago) {
 			return
 		}
 	}
