@@ -185,9 +185,11 @@ type SponsorMessage struct {
 	// Sessions that the node has let go, of which no cell need be told.
 	Closed []uint64 `protobuf:"fixed64,9,rep,packed,name=closed,proto3" json:"closed,omitempty"`
 	// The number rises with each sending on one of the node's lanes, and the answer repeats both. A padded message gets a padded answer.
-	Lane          uint64 `protobuf:"varint,13,opt,name=lane,proto3" json:"lane,omitempty"`
-	Number        uint64 `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
-	Padding       []byte `protobuf:"bytes,12,opt,name=padding,proto3" json:"padding,omitempty"`
+	Lane    uint64 `protobuf:"varint,13,opt,name=lane,proto3" json:"lane,omitempty"`
+	Number  uint64 `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
+	Padding []byte `protobuf:"bytes,12,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The renewals count as any others, but get no answer. Such a message has no number.
+	Unanswered    bool `protobuf:"varint,140,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *SponsorMessage) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *SponsorMessage) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
 }
 
 // Withdrawal goes from a sponsor to a cell's voters. Its lists run in parallel.
@@ -644,7 +653,7 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x03 \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\x12!\n" +
-	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\xe9\x02\n" +
+	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\x8a\x03\n" +
 	"\x0eSponsorMessage\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
@@ -661,7 +670,10 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\x06closed\x18\t \x03(\x06R\x06closed\x12\x12\n" +
 	"\x04lane\x18\r \x01(\x04R\x04lane\x12\x16\n" +
 	"\x06number\x18\v \x01(\x04R\x06number\x12\x18\n" +
-	"\apadding\x18\f \x01(\fR\apadding\"\x91\x01\n" +
+	"\apadding\x18\f \x01(\fR\apadding\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\x8c\x01 \x01(\bR\n" +
+	"unanswered\"\x91\x01\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1a\n" +

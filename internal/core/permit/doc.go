@@ -8,7 +8,8 @@
 //     the node had an answer from the cell. A TTL of over 9 s makes that up to 11 s. A way that has yet to show that it
 //     carries the session's writes earns only trials of 4 s.
 //  2. Support. Every 200 ms a node sends the session's renewals to three sponsors, one in each of the cell's
-//     regions. Each answers under a random number, its support. After a TTL of silence it withdraws that number for
+//     regions. Each answers under a random number, its support, though the third only as needed.
+//     After a TTL of silence it withdraws that number for
 //     good, and tells the cell's voters. A permit names three supports, and then replaces its node's earlier ones.
 //     Once they falter, the node asks for one that names none, before they are withdrawn.
 //  3. One believer. A renewal is confirmed if its TTL ends within a permit, and two of that permit's supports

@@ -15,6 +15,7 @@ type lane struct {
 	// at is the place of the one in use, which has left the node unanswered since askedAt, or Never.
 	at                         int
 	askedAt, heardAt, probedAt time.Duration
+	lastAskedAt                time.Duration
 	// cells are those whose permits may name its supports.
 	cells cellSet
 	width width
@@ -28,6 +29,17 @@ type lane struct {
 
 func (l *lane) site() string { return l.candidates[l.at] }
 
+// ask makes a message one that the sponsor answers.
+func (l *lane) ask(now time.Duration, message *wire.SponsorMessage) {
+	l.askedAt = min(l.askedAt, now)
+	l.lastAskedAt = now
+	l.share *= 1 - shareStep
+	l.sent++
+	message.Lane = l.id
+	message.Number = l.sent
+	l.width.pad(now, message)
+}
+
 // heard takes any answer. One from the first candidate brings the lane back to it, so that all nodes come to agree.
 func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.SponsorMessage) {
 	if from == l.candidates[0] && l.at > 0 {
@@ -37,6 +49,9 @@ func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.Spo
 		l.askedAt = Never
 		l.heardAt = now
 		if answer.Lane == l.id && answer.Number <= l.sent {
+			if answer.Number > l.answered+1 {
+				h.askAllUntil = now + lossCounts
+			}
 			l.count(answer.Number)
 			l.width.take(now, answer)
 		}
@@ -233,14 +248,13 @@ func (h *Holder) sendRenewals(now time.Duration) {
 				due = append(due, s)
 			}
 		}
+		spared := h.spares(now, l, due)
 		for some := range slices.Chunk(due, sessionsPerDatagram) {
-			l.askedAt = min(l.askedAt, now)
 			message := encodeRenewals(now, some, l.cells)
-			l.share *= 1 - shareStep
-			l.sent++
-			message.Lane = l.id
-			message.Number = l.sent
-			l.width.pad(now, message)
+			message.Unanswered = spared
+			if !spared {
+				l.ask(now, message)
+			}
 			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: message})
 		}
 	}

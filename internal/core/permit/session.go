@@ -57,6 +57,8 @@ type panel struct {
 	// Two of them had echoed a sequence at echoedAt, and have left a later one unanswered since askedAt, or Never.
 	echoed                    uint64
 	madeAt, echoedAt, askedAt time.Duration
+	// third is the lane that had yet to echo it then.
+	third *lane
 	// A failing panel is named in no permit. A lossy one fails for lost packets, and not for lateness or an outage.
 	failing, lossy bool
 	// One that has relapsed must go for a permit's time without failing, since each return to it risks a doubt.
@@ -158,6 +160,11 @@ func (s *session) noteAnswers(now time.Duration) {
 		}
 		p.echoed = echoed
 		p.echoedAt = now
+		for _, b := range p.backings {
+			if b.echoed < echoed {
+				p.third = b.lane
+			}
+		}
 		p.askedAt = Never
 		for _, r := range slices.Backward(s.renewals) {
 			if r.sequence <= echoed {

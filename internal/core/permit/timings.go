@@ -33,6 +33,8 @@ const (
 	deafAfter = 4 * time.Second
 	// A sponsor that is silent for replaceAfter, while two others answer, is replaced. It is then probed as often.
 	replaceAfter = 2 * time.Second
+	// After a lost datagram, all three sponsors answer every renewal for lossCounts. With 1% loss that is for good.
+	lossCounts = time.Minute
 	// A session which says that its writes are blocked keeps its supports for blockedFor, or for its TTL. That is enough
 	// to move to another node, and the client libraries count on no more.
 	blockedFor = 3500 * time.Millisecond
