@@ -34,7 +34,7 @@ type Caller struct {
 
 	mu    sync.Mutex
 	core  *stream.Caller
-	timer *time.Timer
+	alarm sleep.Alarm
 	armed time.Time
 
 	// errands are the changes whose callers could not wait for mu. The first is being made.
@@ -50,8 +50,7 @@ func NewCaller(config Config) *Caller {
 		Site: config.Site, Network: ports{c}, Map: config.Table, Surroundings: ports{c},
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), PushBytes: int(budget.Bytes(budget.ClientWrites) / 8),
 	})
-	c.timer = time.AfterFunc(time.Hour, func() { c.with(c.wake) })
-	c.timer.Stop()
+	c.alarm.Ring = func() { c.with(c.wake) }
 	config.Network.Handle(transport.KindReply, func(from string, payload []byte) {
 		if reply := new(wire.Reply); reply.UnmarshalVTUnsafe(payload) == nil {
 			c.with(func() { c.core.Receive(from, reply) })
@@ -77,11 +76,12 @@ func (c *Caller) with(change func()) {
 	c.mu.Lock()
 	now := time.Now()
 	c.core.SetTime(now)
+	c.core.SetStrain(threads.Strain())
 	change()
 	callbacks, due := c.core.Finish()
 	if !due.IsZero() && !due.Equal(c.armed) && c.ctx.Err() == nil {
 		c.armed = due
-		sleep.Reset(c.timer, due.Sub(now))
+		c.alarm.Set(due.Sub(now))
 	}
 	c.mu.Unlock()
 	callbacks.Run()
@@ -119,7 +119,7 @@ func (c *Caller) Table() *Table { return c.config.Table }
 func (c *Caller) Close() {
 	c.stop()
 	c.with(c.core.Close)
-	c.timer.Stop()
+	c.with(c.alarm.Stop)
 	c.lookups.Wait()
 }
 

@@ -30,11 +30,3 @@ var origin = time.Now()
 func ToBeat(period time.Duration) time.Duration {
 	return period - (time.Since(origin)%period+period)%period
 }
-
-// Reset is Timer.Reset for a timeout that is usually put off before it fires. The runtime only marks such
-// a timer, and would still wake the process and its monitor thread at the old time. It tidies up when a timer is added.
-func Reset(timer *time.Timer, duration time.Duration) {
-	if timer.Reset(duration) {
-		time.AfterFunc(time.Hour, func() {}).Stop()
-	}
-}
