@@ -40,10 +40,10 @@ func Keep(ctx context.Context, memory int64, busy func() bool) {
 	for sleep.For(ctx, sleep.ToBeat(period)) {
 		var usage unix.Rusage
 		_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for a bad argument.
-		if int64(usage.Maxrss)<<10 > memory/roomShare {
+		if usage.Maxrss<<10 > memory/roomShare {
 			return
 		}
-		if faults := int64(usage.Minflt); faults-lookedAt >= leastFaults && !busy() {
+		if faults := usage.Minflt; faults-lookedAt >= leastFaults && !busy() {
 			from = joinDense(from)
 			if from == 0 {
 				lookedAt = faults
