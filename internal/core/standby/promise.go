@@ -83,10 +83,21 @@ func promiseEach(claims []claim, failures map[group.ID]int) {
 	}
 }
 
-// promiseAgain gives what room is left to the promises that have failed, in turn.
+// promiseAgain gives what room is left to the promises that have failed, in turn. A lot has only a few at once,
+// or a cell that is merely slow would draw the whole pool.
 func promiseAgain(seats []*seat, claims []claim) {
+	for i, c := range claims {
+		failed := slices.DeleteFunc(slices.Clone(c.heirs), func(s *seat) bool { return !s.failed(c.cell) })
+		slices.SortStableFunc(failed, func(a, b *seat) int { return cmp.Compare(a.Promises[c.cell].failedAt, b.Promises[c.cell].failedAt) })
+		kept, lots := 0, 0
+		for kept < len(failed) && lots < mostCopies*c.Count {
+			lots += min(failed[kept].unpromised()/c.Size, c.Count)
+			kept++
+		}
+		claims[i].heirs = failed[:kept]
+	}
 	for _, s := range seats {
-		failed := slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return !s.failed(c.cell) || !slices.Contains(c.heirs, s) })
+		failed := slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return !slices.Contains(c.heirs, s) })
 		slices.SortStableFunc(failed, func(a, b claim) int { return cmp.Compare(s.Promises[a.cell].failedAt, s.Promises[b.cell].failedAt) })
 		for _, c := range failed {
 			s.promise(c, c.Count)
@@ -152,6 +163,9 @@ func reviewPromises(seats []*seat, claims []claim, demands map[group.ID]Demand) 
 			}
 			if p.inherited = s.Inherited[cell]; p.failedAt != 0 {
 				failures[cell]++
+			}
+			if demands[cell].Slow {
+				failures[cell] = min(failures[cell], 1)
 			}
 			s.Promises[cell] = p
 		}

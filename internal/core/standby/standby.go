@@ -68,6 +68,10 @@ type Demand struct {
 	SuccessorRoom, SuccessorHeirs int
 	// LeftToNearer says that regions with voters of the cell stand by, or did until just now, and this one has none.
 	LeftToNearer bool
+	// OthersRoom and OthersHeirs are what the cell has from members in the planning region that some other planner hears.
+	OthersRoom, OthersHeirs int
+	// Slow says that the cell is short of processor time, so that unused room says little of a member.
+	Slow bool
 	// Mixed says that the pool has members for other keys, which other regions' heirs may all be.
 	Mixed bool
 	// Waiting is what finds no heir, as of the time At, which is not zero.
@@ -235,6 +239,17 @@ func freeRoom(seats []*seat) (free int) {
 	return free
 }
 
+// offered is how many members have room for a cell, and how much.
+func offered(seats []*seat, cell group.ID) (heirs, room int) {
+	for _, s := range seats {
+		if free := s.Current[cell] - s.Inherited[cell]; free > 0 {
+			heirs++
+			room += free
+		}
+	}
+	return heirs, room
+}
+
 // wantedHeirs is how many members each of one region's cells should have.
 func wantedHeirs(open []*seat, cells []Demand, everywhere bool) []int {
 	need, free := 0, freeRoom(open)+1
@@ -247,6 +262,12 @@ func wantedHeirs(open []*seat, cells []Demand, everywhere bool) []int {
 		share := min(int(math.Round(float64(len(open))*float64(d.need())/float64(max(need, 1)))), d.need()/lot)
 		if d.need() > 0 || everywhere {
 			share = max(share, fewHeirs)
+		}
+		// A planner that hears two of 900 members must not give each of them all the cells.
+		if d.OthersHeirs > 0 && !everywhere {
+			if heirs, room := offered(open, d.Cell); Shortfall(d.need(), room+d.OthersRoom, heirs+d.OthersHeirs) == 0 && d.need() > 0 {
+				share = heirs
+			}
 		}
 		if d.starved > 0 {
 			share = max(share, fewHeirs+2*d.starved*len(open)/free)

@@ -274,3 +274,30 @@ func BenchmarkPlans(b *testing.B) {
 		Plans(members, demands)
 	}
 }
+
+func TestACellThatUsesNoRoomDrawsOnlySoManyMembers(t *testing.T) {
+	for _, c := range []struct {
+		slow        bool
+		most, tried int
+	}{{false, 2*mostCopies + 2*fewHeirs, 200}, {true, mostCopies + 2*(copiesPerFailure+1) + fewHeirs, 90}} {
+		members, _ := reference(200, 6500)
+		cell := Demand{Cell: group.Cell(9, 1), Region: "far", LeftToNearer: true, Slow: c.slow, Waiting: []Lots{{Size: 1, Count: 650}}}
+		for i := range members {
+			members[i].Promises = Promises{}
+		}
+		tried := map[uint64]bool{}
+		for cell.At = time.Second; cell.At <= time.Minute; cell.At += time.Second {
+			follow(t, members, []Demand{cell})
+			heirs, total := room(members, cell.Cell)
+			require.LessOrEqual(t, heirs, c.most)
+			require.GreaterOrEqual(t, total, 650)
+			for _, m := range members {
+				if m.Current[cell.Cell] > 0 {
+					tried[m.Session] = true
+				}
+			}
+		}
+		require.LessOrEqual(t, len(tried), c.tried)
+		require.Greater(t, len(tried), c.tried/2, "the first may only be out of the cell's reach")
+	}
+}

@@ -106,6 +106,7 @@ func (v *surveyor) replan(cells []group.ID) {
 	}
 
 	for pool, teams := range pools {
+		own := ownHeirs(teams)
 		for _, t := range teams {
 			demands := make([]standby.Demand, len(cells))
 			for i, cell := range cells {
@@ -115,6 +116,7 @@ func (v *surveyor) replan(cells []group.ID) {
 					d.Records = 0
 				}
 				d.Mixed = len(teams) > 1
+				d.OthersHeirs, d.OthersRoom = othersOffer(c.pools[pool], d.Planner, own[cell])
 				demands[i] = d
 			}
 			var members []standby.Member
@@ -126,6 +128,29 @@ func (v *surveyor) replan(cells []group.ID) {
 	}
 }
 
+// ownHeirs counts, for each cell, the members whose plans offer it something.
+func ownHeirs(teams map[string]*team) map[group.ID]int {
+	heirs := map[group.ID]int{}
+	for _, t := range teams {
+		for _, member := range t.members {
+			for cell, capacity := range member.Current {
+				heirs[cell] += min(capacity, 1)
+			}
+		}
+	}
+	return heirs
+}
+
+// othersOffer is what a cell has in a region beyond a surveyor's own heirs, if that is more than a stray or two.
+func othersOffer(pool *wire.Stats_Pool, region string, own int) (heirs, room int) {
+	for _, share := range pool.GetShares() {
+		if others := int(share.Heirs) - own; share.Region == region && 2*others > own {
+			return others, int(share.Room) * others / int(share.Heirs)
+		}
+	}
+	return 0, 0
+}
+
 // demand sums up a cell's account of a pool, and notes in members what each holds there. A member
 // that is being drained is taken out, so that its plan stays as it is.
 func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint64]*standby.Member) standby.Demand {
@@ -134,6 +159,11 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 		Cell: cell, Region: c.leads, Voters: c.voters, Planner: fleet.RegionOf(v.config.Site),
 		Records: int(pool.GetRecords()), Largest: int(pool.GetLargest()),
 		LeftToNearer: c.at.Sub(c.providedAt[name]) < nearerFirst,
+	}
+	// A pool of this size most likely has members in the nearer regions too, which have yet to hear of new records.
+	d.LeftToNearer = d.LeftToNearer || len(members) > crowdedRegion && c.at.Sub(c.filledAt[name]) < nearerFirst
+	if starved, answered := v.starved.Load(cell); answered {
+		d.Slow = starved.(bool)
 	}
 	switch d.Planner {
 	case c.leads:

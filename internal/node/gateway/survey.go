@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -62,6 +63,8 @@ type census struct {
 	voters          []string
 	// providedAt is when the regions of its other voters last had heirs for all of each pool. It is empty if this is one of them.
 	providedAt map[string]time.Time
+	// filledAt is since when each pool has had records.
+	filledAt map[string]time.Time
 }
 
 // waits reports whether a pool has records that need an heir.
@@ -76,6 +79,8 @@ type surveyor struct {
 	arrival signal
 	// awaited holds the cells that have been asked and have yet to answer.
 	awaited sync.Map
+	// starved has what each cell last said of its leader's processor time.
+	starved sync.Map
 
 	mu      sync.Mutex
 	members map[uint64]*enrolment
@@ -210,6 +215,7 @@ func (v *surveyor) survey(cells []group.ID) {
 				return
 			}
 			if answer, err := response.Answer(); err == nil {
+				v.starved.Store(cell, response.Starved)
 				v.record(cell, answer.GetStats(), response.Leader != "")
 			}
 		})
@@ -285,6 +291,12 @@ func (v *surveyor) record(cell group.ID, stats *wire.Stats, led bool) {
 	}
 	if !slices.Contains(near, here) {
 		c.noteProvision(near, last)
+	}
+	c.filledAt = map[string]time.Time{}
+	for name, pool := range c.pools {
+		if pool.Records > 0 {
+			c.filledAt[name] = cmp.Or(last.filledAt[name], now)
+		}
 	}
 	v.cells[cell], v.heardAt = c, now
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -157,4 +158,59 @@ func TestALargeRegionWithLateSurveyorsDoesNotSurveyFromEveryNode(t *testing.T) {
 		require.Equal(t, wantSolo, g.reporter.surveyor == g.config.Site, "%d sites", sites)
 		require.Less(t, g.reporter.choice, 7)
 	}
+}
+
+func TestALargePoolLeavesNewRecordsToTheirSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, cell := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
+		for session := range uint64(60) {
+			v.members[session] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: fmt.Sprint("r4-s", session)}
+		}
+		heirs := func() (count int) {
+			v.record(cell, provided("r0"), true)
+			v.replan(v.config.Caller.Table().Cells())
+			for _, e := range v.members {
+				count += min(e.plan[cell], 1)
+			}
+			return count
+		}
+		require.Zero(t, heirs())
+		time.Sleep(nearerFirst)
+		require.Equal(t, 3, heirs())
+	})
+}
+
+func TestASecondSurveyorGivesItsFewMembersNoMoreCells(t *testing.T) {
+	fleet := topologytest.Reference(5, 200)
+	first, second := newSurveyor(newSurveyConfig(t, fleet, "r1-s0")), newSurveyor(newSurveyConfig(t, fleet, "r1-s1"))
+	for session := range uint64(200) {
+		first.members[session] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 6500}, site: fmt.Sprint("r1-s", session)}
+	}
+	survey := func(v *surveyor) {
+		for _, cell := range placement.Genesis(fleet) {
+			here := &wire.Stats_Pool_Share{Region: "r1"}
+			for _, e := range first.members {
+				here.Room += uint64(e.plan[cell.ID])
+				here.Heirs += uint32(min(e.plan[cell.ID], 1))
+			}
+			pool := &wire.Stats_Pool{Name: "pool", Records: 13000, Largest: 650, Shares: []*wire.Stats_Pool_Share{here}}
+			if _, succeeds := placement.Succession(fleet, cell.Voters); succeeds != "r1" {
+				pool.Shares = append(pool.Shares, &wire.Stats_Pool_Share{Region: succeeds, Room: 40000, Heirs: 20})
+			}
+			v.record(cell.ID, &wire.Stats{Pools: []*wire.Stats_Pool{pool}}, true)
+		}
+		v.replan(v.config.Caller.Table().Cells())
+	}
+	survey(first)
+	survey(first)
+	moved := *first.members[77]
+	require.NotEmpty(t, moved.plan)
+	second.members[77] = &moved
+	survey(second)
+	require.ElementsMatch(t, slices.Collect(maps.Keys(first.members[77].plan)), slices.Collect(maps.Keys(moved.plan)))
+
+	// The others have died.
+	first.members = second.members
+	survey(second)
+	require.GreaterOrEqual(t, len(moved.plan), 20)
 }
