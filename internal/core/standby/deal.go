@@ -34,8 +34,9 @@ func deal(open []*seat, cells []Demand, wanted []int) {
 	// A total that rounding has put just over a multiple of the members must not raise the limit.
 	limit := max(1, (total-len(open)/10+len(open)-1)/len(open))
 	d := dealing{cells: cells, wanted: wanted, counts: make([]int, len(cells)), limit: limit}
-	// Every pool's plan arrives at the same favourite: of 40 cells, site 93 has the one at place 13.
-	favourite := func(s *seat) int { return wanting[s.Place%len(wanting)] }
+	// Every pool's plan arrives at the same favourite: of 40 cells, site 93 of 200 has the one at place 18.
+	// Sites in a row share their sponsors, which need a key for each voter of each of their cells.
+	favourite := func(s *seat) int { return wanting[s.Place*len(wanting)/max(s.Places, s.Place+1)] }
 
 	for _, s := range open {
 		s.load = 0

@@ -127,8 +127,8 @@ type Member struct {
 	Session  uint64
 	Capacity int
 	Site     string
-	// Place is that of the site in its region's list.
-	Place int
+	// Place is that of the site in its region's list, which has Places.
+	Place, Places int
 	// Prefixes are those of the keys that it may hold, or empty for all.
 	Prefixes []string
 	// Home is the cell of the member's site, with which it always stands by, or zero.

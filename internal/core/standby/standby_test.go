@@ -190,6 +190,7 @@ func TestASitesMembersStandByAtTheSameCellsInEveryPool(t *testing.T) {
 		members, demands := reference(2*sites, 1950)
 		for i, order := range random.Perm(len(members)) {
 			members[i].Session, members[i].Place = random.Uint64(), order%sites
+			members[i].Places = sites
 		}
 		for arrived := 10; arrived <= len(members); arrived += 10 {
 			follow(t, members[:arrived], demands)

@@ -86,7 +86,7 @@ func (v *surveyor) teams() map[string]map[string]*team {
 		t.members[session] = &standby.Member{
 			Session: session, Capacity: int(e.Capacity), Site: e.site,
 			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
-			Place: places[e.site], Prefixes: e.Prefixes, Promises: e.promises, Owed: owed[e.Origin],
+			Place: places[e.site], Places: len(places), Prefixes: e.Prefixes, Promises: e.promises, Owed: owed[e.Origin],
 		}
 	}
 	return pools
