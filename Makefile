@@ -53,10 +53,11 @@ AUDIT_moves := -seed 36 -rounds 8 $(SMALL) $(EVERYONE) -guests -overlap 3 -fault
 AUDIT_links := -seed 600 -rounds 6 $(SMALL) -overlap 1 -bulk 4 -large 20 -faults leader-link,follower-link,region-link
 AUDIT_patience := -seed 701 -rounds 5 $(SMALL) -varied -lasting -overlap 1 -faults deaf-pair -beside stutter
 AUDIT_tenants := -seed 50 -rounds 6 $(SMALL) -whole -quotas -overlap 3 -faults kill,reboot,empty-disk,region,dark-region,controller,drain-site -beside move-home
+AUDIT_feeds := -seed 60 -rounds 8 -fleet 3,3,3 -pace 100ms -whole -feeds -large 20 -overlap 3 -faults kill,restart,reboot,empty-disk,old-disk,region,dark-region,power-cut,controller,drain-site -beside move-home
 AUDIT_languages = -seed 40 -rounds 3 $(SMALL) $(MEMBERS) -lasting -overlap 1 -faults dark-region -beside jvm-pause,sidecar-kill
 AUDIT_sidecars = -seed 41 -rounds 8 $(SMALL) $(MEMBERS) -overlap 3 -faults controller,pause,kill,dark-region,move-home -beside member,sidecar
 AUDIT_evacuation := -seed 50 -rounds 5 $(SMALL) -whole -overlap 2 -faults kill,pause,reboot,controller,dark-region,move-home -beside drain-region,retire-pool
-SHORT := evacuation languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience tenants
+SHORT := evacuation languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience tenants feeds
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home

@@ -38,7 +38,7 @@ var (
 	ErrDenied = fmt.Errorf("%w: permission denied", ErrRefused)
 	// ErrOverQuota says that a new record, or a larger value, would pass an operator's quota.
 	ErrOverQuota = fmt.Errorf("%w: over quota", ErrRefused)
-	// ErrCompacted says that a watch starts before the oldest change that the cell has kept.
+	// ErrCompacted says that a watch or a feed starts before the oldest change that is kept.
 	ErrCompacted = fmt.Errorf("%w: compacted", ErrRefused)
 	// ErrClosed says that the client or the session has been closed.
 	ErrClosed = fmt.Errorf("%w: closed", ErrRefused)

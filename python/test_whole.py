@@ -51,6 +51,17 @@ class WholeRecordTest(ClusterCase):
                 lease.put(b"later")
         self.assertEqual(change.result().record.value, b"first")
 
+    def test_a_feed_resumes_with_whole_batches(self) -> None:
+        session = self.session("first")
+        session.create(self.key, b"old")
+        synced = next(batch for batch in self.client.feed(self.key) if batch.kind == "SYNCED")
+        self.assertEqual([change.record.value for change in synced.changes], [b"old"])
+        session.create_bundle("fed", {self.key + "a": b"1", self.key + "b": b"2"})
+        batch = next(b for b in self.client.feed(self.key, {synced.home: synced.position}) if b.changes)
+        self.assertEqual([c.record.value for c in batch.changes if c.kind == "PUT"], [b"1", b"2"])
+        self.assertEqual(batch.changes[-1].record.bundle, "fed")
+        self.assertRaises(kestrel.Invalid, next, self.client.feed(self.key, {synced.home: "nonsense"}))
+
     def test_a_bundle_is_created_whole_or_not_at_all(self) -> None:
         session = self.session("first")
         session.create(self.key + "/2", b"")

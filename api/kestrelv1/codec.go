@@ -43,6 +43,8 @@ func fast(message any) (generated, bool) {
 		return m, true
 	case *SearchRequest:
 		return m, true
+	case *FeedResponse:
+		return m, true
 	case *SearchPage:
 		return m, true
 	}

@@ -59,7 +59,7 @@ const (
 	Failure_DENIED Failure_Reason = 7
 	// This node does not have the session, or is stopping: call OpenSession. [UNAUTHENTICATED]
 	Failure_NO_SESSION Failure_Reason = 8
-	// The changes after a watch's revision are no longer kept: list again. [OUT_OF_RANGE]
+	// The changes after a watch's revision or a feed's cursor are no longer kept: start afresh. [OUT_OF_RANGE]
 	Failure_COMPACTED Failure_Reason = 9
 	// The record that was to be created exists. [ALREADY_EXISTS]
 	Failure_EXISTS Failure_Reason = 10
@@ -232,6 +232,66 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41, 0}
+}
+
+type FeedBatch_Kind int32
+
+const (
+	// All that one write, batch or creation did under the prefix, or one change of owner.
+	FeedBatch_CHANGES FeedBatch_Kind = 0
+	// Part of a home's snapshot: records as PUTs, or changes to those that came before.
+	FeedBatch_SNAPSHOT FeedBatch_Kind = 1
+	// The last part of the snapshot. After it and after each later batch, the consumer has the home as it was at one moment.
+	FeedBatch_SYNCED FeedBatch_Kind = 2
+	// Only the position has moved, past changes outside the prefix.
+	FeedBatch_PROGRESS FeedBatch_Kind = 3
+	// Of no home. One comes every second, and as soon as no home is behind.
+	FeedBatch_STATUS FeedBatch_Kind = 4
+)
+
+// Enum value maps for FeedBatch_Kind.
+var (
+	FeedBatch_Kind_name = map[int32]string{
+		0: "CHANGES",
+		1: "SNAPSHOT",
+		2: "SYNCED",
+		3: "PROGRESS",
+		4: "STATUS",
+	}
+	FeedBatch_Kind_value = map[string]int32{
+		"CHANGES":  0,
+		"SNAPSHOT": 1,
+		"SYNCED":   2,
+		"PROGRESS": 3,
+		"STATUS":   4,
+	}
+)
+
+func (x FeedBatch_Kind) Enum() *FeedBatch_Kind {
+	p := new(FeedBatch_Kind)
+	*p = x
+	return p
+}
+
+func (x FeedBatch_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedBatch_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_ownership_proto_enumTypes[3].Descriptor()
+}
+
+func (FeedBatch_Kind) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_ownership_proto_enumTypes[3]
+}
+
+func (x FeedBatch_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedBatch_Kind.Descriptor instead.
+func (FeedBatch_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // Failure says why an operation failed. Except for UNKNOWN, it did not and will not take effect.
@@ -3611,6 +3671,200 @@ func (x *Change) GetRecord() *Record {
 	return nil
 }
 
+type FeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a certificate: "nyc/", "nyc/billing/", the key space "subscribers.", "*/radios/" in every home, or "" for all.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// For each home, the position of the last batch that the consumer has applied. A home without one starts with its snapshot.
+	Cursor map[string]string `protobuf:"bytes,2,rep,name=cursor,proto3" json:"cursor,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The homes that exist now and have no position start at the present instead, with an empty snapshot.
+	FromNow       bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *FeedRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetCursor() map[string]string {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+// FeedResponse may be larger than the largest batch, and so than gRPC's usual limit: accept 8 MiB.
+type FeedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batches       []*FeedBatch           `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResponse) Reset() {
+	*x = FeedResponse{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResponse) ProtoMessage() {}
+
+func (x *FeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
+func (*FeedResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *FeedResponse) GetBatches() []*FeedBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+// FeedBatch is one step of a feed. Apply its changes in order, and then set the cursor's entry for its home to its position.
+type FeedBatch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     FeedBatch_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.v1.FeedBatch_Kind" json:"kind,omitempty"`
+	Home     string                 `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
+	Position string                 `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	Changes  []*Change              `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// For STATUS: how many homes have yet to catch up, and the first 100 of them that the node cannot read now.
+	Behind        uint32   `protobuf:"varint,5,opt,name=behind,proto3" json:"behind,omitempty"`
+	Unreachable   []string `protobuf:"bytes,6,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedBatch) Reset() {
+	*x = FeedBatch{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBatch) ProtoMessage() {}
+
+func (x *FeedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
+func (*FeedBatch) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *FeedBatch) GetKind() FeedBatch_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return FeedBatch_CHANGES
+}
+
+func (x *FeedBatch) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *FeedBatch) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *FeedBatch) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *FeedBatch) GetBehind() uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
+func (x *FeedBatch) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
+
 type LocateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3620,7 +3874,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3886,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3899,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LocateRequest) GetKey() string {
@@ -3667,7 +3921,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3933,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3946,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LocateResponse) GetCell() string {
@@ -3727,7 +3981,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3993,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +4006,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -3777,7 +4031,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +4043,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +4056,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{48}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -3835,7 +4089,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +4101,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4114,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -3938,7 +4192,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4204,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4217,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -3990,7 +4244,7 @@ type Creation_Mate struct {
 
 func (x *Creation_Mate) Reset() {
 	*x = Creation_Mate{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4256,7 @@ func (x *Creation_Mate) String() string {
 func (*Creation_Mate) ProtoMessage() {}
 
 func (x *Creation_Mate) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4609,31 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"!\n" +
+	"\x05OWNER\x10\x02\"\xb8\x01\n" +
+	"\vFeedRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12;\n" +
+	"\x06cursor\x18\x02 \x03(\v2#.kestrel.v1.FeedRequest.CursorEntryR\x06cursor\x12\x19\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x1a9\n" +
+	"\vCursorEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
+	"\fFeedResponse\x12/\n" +
+	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\x9c\x02\n" +
+	"\tFeedBatch\x12.\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1a.kestrel.v1.FeedBatch.KindR\x04kind\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\x12,\n" +
+	"\achanges\x18\x04 \x03(\v2\x12.kestrel.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06behind\x18\x05 \x01(\rR\x06behind\x12 \n" +
+	"\vunreachable\x18\x06 \x03(\tR\vunreachable\"G\n" +
+	"\x04Kind\x12\v\n" +
+	"\aCHANGES\x10\x00\x12\f\n" +
+	"\bSNAPSHOT\x10\x01\x12\n" +
+	"\n" +
+	"\x06SYNCED\x10\x02\x12\f\n" +
+	"\bPROGRESS\x10\x03\x12\n" +
+	"\n" +
+	"\x06STATUS\x10\x04\"!\n" +
 	"\rLocateRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"T\n" +
 	"\x0eLocateResponse\x12\x12\n" +
@@ -4381,7 +4659,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05watch\x18\t \x01(\bR\x05watch\"I\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\x04R\tremaining\x12\x1a\n" +
-	"\breversed\x18\x02 \x01(\bR\breversed2\x89\n" +
+	"\breversed\x18\x02 \x01(\bR\breversed2\xc6\n" +
 	"\n" +
 	"\tOwnership\x12N\n" +
 	"\vOpenSession\x12\x1e.kestrel.v1.OpenSessionRequest\x1a\x1f.kestrel.v1.OpenSessionResponse\x12<\n" +
@@ -4399,7 +4677,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\aOperate\x12\x1a.kestrel.v1.OperateRequest\x1a\x1b.kestrel.v1.OperateResponse(\x010\x01\x126\n" +
 	"\x03Get\x12\x16.kestrel.v1.GetRequest\x1a\x17.kestrel.v1.GetResponse\x129\n" +
 	"\x04List\x12\x17.kestrel.v1.ListRequest\x1a\x18.kestrel.v1.ListResponse\x12>\n" +
-	"\x05Watch\x12\x18.kestrel.v1.WatchRequest\x1a\x19.kestrel.v1.WatchResponse0\x01\x12?\n" +
+	"\x05Watch\x12\x18.kestrel.v1.WatchRequest\x1a\x19.kestrel.v1.WatchResponse0\x01\x12;\n" +
+	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse0\x01\x12?\n" +
 	"\x06Locate\x12\x19.kestrel.v1.LocateRequest\x1a\x1a.kestrel.v1.LocateResponse\x12?\n" +
 	"\x06Revoke\x12\x19.kestrel.v1.RevokeRequest\x1a\x1a.kestrel.v1.RevokeResponse\x12<\n" +
 	"\x05Drain\x12\x18.kestrel.v1.DrainRequest\x1a\x19.kestrel.v1.DrainResponseB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
@@ -4416,135 +4695,146 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_ownership_proto_rawDescData
 }
 
-var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
 	(Change_Kind)(0),               // 2: kestrel.v1.Change.Kind
-	(*Failure)(nil),                // 3: kestrel.v1.Failure
-	(*Cursor)(nil),                 // 4: kestrel.v1.Cursor
-	(*OpenSessionRequest)(nil),     // 5: kestrel.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),    // 6: kestrel.v1.OpenSessionResponse
-	(*RenewRequest)(nil),           // 7: kestrel.v1.RenewRequest
-	(*RenewResponse)(nil),          // 8: kestrel.v1.RenewResponse
-	(*Confirmation)(nil),           // 9: kestrel.v1.Confirmation
-	(*EventsRequest)(nil),          // 10: kestrel.v1.EventsRequest
-	(*EventsResponse)(nil),         // 11: kestrel.v1.EventsResponse
-	(*SessionEvent)(nil),           // 12: kestrel.v1.SessionEvent
-	(*Grant)(nil),                  // 13: kestrel.v1.Grant
-	(*CloseSessionRequest)(nil),    // 14: kestrel.v1.CloseSessionRequest
-	(*CloseSessionResponse)(nil),   // 15: kestrel.v1.CloseSessionResponse
-	(*AcquireRequest)(nil),         // 16: kestrel.v1.AcquireRequest
-	(*Creation)(nil),               // 17: kestrel.v1.Creation
-	(*AcquireResponse)(nil),        // 18: kestrel.v1.AcquireResponse
-	(*CancelRequest)(nil),          // 19: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),         // 20: kestrel.v1.CancelResponse
-	(*ReleaseRequest)(nil),         // 21: kestrel.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 22: kestrel.v1.ReleaseResponse
-	(*PrepareHandoffRequest)(nil),  // 23: kestrel.v1.PrepareHandoffRequest
-	(*PrepareHandoffResponse)(nil), // 24: kestrel.v1.PrepareHandoffResponse
-	(*PutRequest)(nil),             // 25: kestrel.v1.PutRequest
-	(*PutResponse)(nil),            // 26: kestrel.v1.PutResponse
-	(*DeleteRequest)(nil),          // 27: kestrel.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 28: kestrel.v1.DeleteResponse
-	(*Mutation)(nil),               // 29: kestrel.v1.Mutation
-	(*BatchRequest)(nil),           // 30: kestrel.v1.BatchRequest
-	(*BatchResponse)(nil),          // 31: kestrel.v1.BatchResponse
-	(*OperateRequest)(nil),         // 32: kestrel.v1.OperateRequest
-	(*Operation)(nil),              // 33: kestrel.v1.Operation
-	(*OperateResponse)(nil),        // 34: kestrel.v1.OperateResponse
-	(*OperationResult)(nil),        // 35: kestrel.v1.OperationResult
-	(*Record)(nil),                 // 36: kestrel.v1.Record
-	(*GetRequest)(nil),             // 37: kestrel.v1.GetRequest
-	(*GetResponse)(nil),            // 38: kestrel.v1.GetResponse
-	(*ListRequest)(nil),            // 39: kestrel.v1.ListRequest
-	(*ReadPoint)(nil),              // 40: kestrel.v1.ReadPoint
-	(*ListResponse)(nil),           // 41: kestrel.v1.ListResponse
-	(*WatchRequest)(nil),           // 42: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),          // 43: kestrel.v1.WatchResponse
-	(*Change)(nil),                 // 44: kestrel.v1.Change
-	(*LocateRequest)(nil),          // 45: kestrel.v1.LocateRequest
-	(*LocateResponse)(nil),         // 46: kestrel.v1.LocateResponse
-	(*RevokeRequest)(nil),          // 47: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 48: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),           // 49: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),          // 50: kestrel.v1.DrainResponse
-	(*Creation_Mate)(nil),          // 51: kestrel.v1.Creation.Mate
+	(FeedBatch_Kind)(0),            // 3: kestrel.v1.FeedBatch.Kind
+	(*Failure)(nil),                // 4: kestrel.v1.Failure
+	(*Cursor)(nil),                 // 5: kestrel.v1.Cursor
+	(*OpenSessionRequest)(nil),     // 6: kestrel.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),    // 7: kestrel.v1.OpenSessionResponse
+	(*RenewRequest)(nil),           // 8: kestrel.v1.RenewRequest
+	(*RenewResponse)(nil),          // 9: kestrel.v1.RenewResponse
+	(*Confirmation)(nil),           // 10: kestrel.v1.Confirmation
+	(*EventsRequest)(nil),          // 11: kestrel.v1.EventsRequest
+	(*EventsResponse)(nil),         // 12: kestrel.v1.EventsResponse
+	(*SessionEvent)(nil),           // 13: kestrel.v1.SessionEvent
+	(*Grant)(nil),                  // 14: kestrel.v1.Grant
+	(*CloseSessionRequest)(nil),    // 15: kestrel.v1.CloseSessionRequest
+	(*CloseSessionResponse)(nil),   // 16: kestrel.v1.CloseSessionResponse
+	(*AcquireRequest)(nil),         // 17: kestrel.v1.AcquireRequest
+	(*Creation)(nil),               // 18: kestrel.v1.Creation
+	(*AcquireResponse)(nil),        // 19: kestrel.v1.AcquireResponse
+	(*CancelRequest)(nil),          // 20: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),         // 21: kestrel.v1.CancelResponse
+	(*ReleaseRequest)(nil),         // 22: kestrel.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 23: kestrel.v1.ReleaseResponse
+	(*PrepareHandoffRequest)(nil),  // 24: kestrel.v1.PrepareHandoffRequest
+	(*PrepareHandoffResponse)(nil), // 25: kestrel.v1.PrepareHandoffResponse
+	(*PutRequest)(nil),             // 26: kestrel.v1.PutRequest
+	(*PutResponse)(nil),            // 27: kestrel.v1.PutResponse
+	(*DeleteRequest)(nil),          // 28: kestrel.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 29: kestrel.v1.DeleteResponse
+	(*Mutation)(nil),               // 30: kestrel.v1.Mutation
+	(*BatchRequest)(nil),           // 31: kestrel.v1.BatchRequest
+	(*BatchResponse)(nil),          // 32: kestrel.v1.BatchResponse
+	(*OperateRequest)(nil),         // 33: kestrel.v1.OperateRequest
+	(*Operation)(nil),              // 34: kestrel.v1.Operation
+	(*OperateResponse)(nil),        // 35: kestrel.v1.OperateResponse
+	(*OperationResult)(nil),        // 36: kestrel.v1.OperationResult
+	(*Record)(nil),                 // 37: kestrel.v1.Record
+	(*GetRequest)(nil),             // 38: kestrel.v1.GetRequest
+	(*GetResponse)(nil),            // 39: kestrel.v1.GetResponse
+	(*ListRequest)(nil),            // 40: kestrel.v1.ListRequest
+	(*ReadPoint)(nil),              // 41: kestrel.v1.ReadPoint
+	(*ListResponse)(nil),           // 42: kestrel.v1.ListResponse
+	(*WatchRequest)(nil),           // 43: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),          // 44: kestrel.v1.WatchResponse
+	(*Change)(nil),                 // 45: kestrel.v1.Change
+	(*FeedRequest)(nil),            // 46: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),           // 47: kestrel.v1.FeedResponse
+	(*FeedBatch)(nil),              // 48: kestrel.v1.FeedBatch
+	(*LocateRequest)(nil),          // 49: kestrel.v1.LocateRequest
+	(*LocateResponse)(nil),         // 50: kestrel.v1.LocateResponse
+	(*RevokeRequest)(nil),          // 51: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 52: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 53: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 54: kestrel.v1.DrainResponse
+	(*Creation_Mate)(nil),          // 55: kestrel.v1.Creation.Mate
+	nil,                            // 56: kestrel.v1.FeedRequest.CursorEntry
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
-	4,  // 1: kestrel.v1.OpenSessionRequest.cursors:type_name -> kestrel.v1.Cursor
-	9,  // 2: kestrel.v1.RenewResponse.confirmations:type_name -> kestrel.v1.Confirmation
-	4,  // 3: kestrel.v1.EventsResponse.cursor:type_name -> kestrel.v1.Cursor
-	12, // 4: kestrel.v1.EventsResponse.events:type_name -> kestrel.v1.SessionEvent
+	5,  // 1: kestrel.v1.OpenSessionRequest.cursors:type_name -> kestrel.v1.Cursor
+	10, // 2: kestrel.v1.RenewResponse.confirmations:type_name -> kestrel.v1.Confirmation
+	5,  // 3: kestrel.v1.EventsResponse.cursor:type_name -> kestrel.v1.Cursor
+	13, // 4: kestrel.v1.EventsResponse.events:type_name -> kestrel.v1.SessionEvent
 	1,  // 5: kestrel.v1.SessionEvent.kind:type_name -> kestrel.v1.SessionEvent.Kind
-	13, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
-	17, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
-	51, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
-	13, // 9: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
-	4,  // 10: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
-	29, // 11: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
-	33, // 12: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
-	30, // 13: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
-	16, // 14: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
-	19, // 15: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
-	21, // 16: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
-	37, // 17: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
-	35, // 18: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
-	3,  // 19: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
-	18, // 20: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
-	36, // 21: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
-	36, // 22: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
-	40, // 23: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
-	36, // 24: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	40, // 25: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
-	44, // 26: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	14, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
+	18, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
+	55, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
+	14, // 9: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
+	5,  // 10: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
+	30, // 11: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
+	34, // 12: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
+	31, // 13: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
+	17, // 14: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
+	20, // 15: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
+	22, // 16: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
+	38, // 17: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
+	36, // 18: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
+	4,  // 19: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
+	19, // 20: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
+	37, // 21: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
+	37, // 22: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
+	41, // 23: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
+	37, // 24: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	41, // 25: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	45, // 26: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
 	2,  // 27: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	36, // 28: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	5,  // 29: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	7,  // 30: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	7,  // 31: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	10, // 32: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	14, // 33: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	16, // 34: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	19, // 35: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	21, // 36: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	23, // 37: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	25, // 38: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	27, // 39: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	30, // 40: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	32, // 41: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	37, // 42: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	39, // 43: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	42, // 44: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	45, // 45: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	47, // 46: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	49, // 47: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	6,  // 48: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	8,  // 49: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	8,  // 50: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	11, // 51: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	15, // 52: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	18, // 53: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	20, // 54: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	22, // 55: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	24, // 56: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	26, // 57: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	28, // 58: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	31, // 59: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	34, // 60: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	38, // 61: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	41, // 62: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	43, // 63: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	46, // 64: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	48, // 65: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	50, // 66: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	48, // [48:67] is the sub-list for method output_type
-	29, // [29:48] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	37, // 28: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	56, // 29: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	48, // 30: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
+	3,  // 31: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
+	45, // 32: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
+	6,  // 33: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	8,  // 34: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	8,  // 35: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	11, // 36: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	15, // 37: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	17, // 38: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	20, // 39: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	22, // 40: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	24, // 41: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	26, // 42: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	28, // 43: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	31, // 44: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	33, // 45: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	38, // 46: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	40, // 47: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	43, // 48: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	46, // 49: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	49, // 50: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	51, // 51: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	53, // 52: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	7,  // 53: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	9,  // 54: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	9,  // 55: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	12, // 56: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	16, // 57: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	19, // 58: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	21, // 59: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	23, // 60: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	25, // 61: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	27, // 62: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	29, // 63: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	32, // 64: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	35, // 65: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	39, // 66: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	42, // 67: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	44, // 68: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	47, // 69: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	50, // 70: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	52, // 71: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	54, // 72: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	53, // [53:73] is the sub-list for method output_type
+	33, // [33:53] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -4570,8 +4860,8 @@ func file_kestrel_v1_ownership_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   49,
+			NumEnums:      4,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,7 @@ const (
 	Ownership_Get_FullMethodName            = "/kestrel.v1.Ownership/Get"
 	Ownership_List_FullMethodName           = "/kestrel.v1.Ownership/List"
 	Ownership_Watch_FullMethodName          = "/kestrel.v1.Ownership/Watch"
+	Ownership_Feed_FullMethodName           = "/kestrel.v1.Ownership/Feed"
 	Ownership_Locate_FullMethodName         = "/kestrel.v1.Ownership/Locate"
 	Ownership_Revoke_FullMethodName         = "/kestrel.v1.Ownership/Revoke"
 	Ownership_Drain_FullMethodName          = "/kestrel.v1.Ownership/Drain"
@@ -100,6 +101,8 @@ type OwnershipClient interface {
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// Watch streams the changes under a prefix of one home.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
+	// Feed streams a snapshot of the records under a prefix, in any number of homes, and then every change to them.
+	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedResponse], error)
 	// Locate names the cell that stores a key, whether or not the record exists.
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	// Revoke lets an operator recall a lease or end it by force.
@@ -300,6 +303,25 @@ func (c *ownershipClient) Watch(ctx context.Context, in *WatchRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ownership_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
+func (c *ownershipClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Ownership_ServiceDesc.Streams[4], Ownership_Feed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FeedRequest, FeedResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ownership_FeedClient = grpc.ServerStreamingClient[FeedResponse]
+
 func (c *ownershipClient) Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LocateResponse)
@@ -375,6 +397,8 @@ type OwnershipServer interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Watch streams the changes under a prefix of one home.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
+	// Feed streams a snapshot of the records under a prefix, in any number of homes, and then every change to them.
+	Feed(*FeedRequest, grpc.ServerStreamingServer[FeedResponse]) error
 	// Locate names the cell that stores a key, whether or not the record exists.
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
 	// Revoke lets an operator recall a lease or end it by force.
@@ -438,6 +462,9 @@ func (UnimplementedOwnershipServer) List(context.Context, *ListRequest) (*ListRe
 }
 func (UnimplementedOwnershipServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedOwnershipServer) Feed(*FeedRequest, grpc.ServerStreamingServer[FeedResponse]) error {
+	return status.Error(codes.Unimplemented, "method Feed not implemented")
 }
 func (UnimplementedOwnershipServer) Locate(context.Context, *LocateRequest) (*LocateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
@@ -721,6 +748,17 @@ func _Ownership_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ownership_WatchServer = grpc.ServerStreamingServer[WatchResponse]
 
+func _Ownership_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(OwnershipServer).Feed(m, &grpc.GenericServerStream[FeedRequest, FeedResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ownership_FeedServer = grpc.ServerStreamingServer[FeedResponse]
+
 func _Ownership_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LocateRequest)
 	if err := dec(in); err != nil {
@@ -864,6 +902,11 @@ var Ownership_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Watch",
 			Handler:       _Ownership_Watch_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Feed",
+			Handler:       _Ownership_Feed_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -57,6 +57,8 @@ type Options struct {
 	Whole bool
 	// Quotas adds a tenant that presses against its quota, and puts the records that fail over above theirs.
 	Quotas bool
+	// Feeds adds a consumer that is often away, and others that take snapshots.
+	Feeds bool
 	// Varied gives some actors every node's address, and some a long TTL.
 	Varied bool
 	// TTL, unless zero, is every actor's.
@@ -270,6 +272,10 @@ func (r *run) exercise() {
 		r.upgrade()
 	}
 	r.sleep(calm)
+	if r.Feeds {
+		watches.Go(func() { r.consume(watching) })
+		watches.Go(func() { r.takeSnapshots(watching) })
+	}
 	if r.Quotas {
 		r.setQuotas()
 		for i, home := range r.names {

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,6 +36,28 @@ func (c *checker) checkWatches() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(watches)) {
 		c.checkWatch(watches[name], creates)
+	}
+	c.checkFedBatches()
+}
+
+// checkFedBatches demands that two puts share a feed's batch exactly if they were made as one.
+func (c *checker) checkFedBatches() {
+	made := map[[2]string]*record.Entry{}
+	for _, e := range c.kinds[record.Put] {
+		made[[2]string{e.Key, e.Value}] = e
+	}
+	fedAs, madeAs := map[string]string{}, map[string]string{}
+	for _, e := range c.kinds[record.Change] {
+		put := made[[2]string{e.Key, e.Value}]
+		if e.Batch == "" || e.Detail != "put" || put == nil {
+			continue
+		}
+		batch := cmp.Or(put.Batch, put.Value)
+		if cmp.Or(fedAs[batch], e.Batch) != e.Batch || cmp.Or(madeAs[e.Batch], batch) != batch {
+			c.broken("feed-whole", "a feed has split a batch, or joined two", e, put)
+		}
+		fedAs[batch], madeAs[e.Batch] = e.Batch, batch
+		c.Counts["puts in feeds"]++
 	}
 }
 

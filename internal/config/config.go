@@ -38,6 +38,8 @@ type Config struct {
 	// Voters is set in a cluster whose groups grew under a release before 0.6.0: see [Config.LeastVoters].
 	Voters  int    `yaml:"voters,omitempty"`
 	DataDir string `yaml:"data_dir"`
+	// HistorySize, if set, replaces DefaultHistoryBytes.
+	HistorySize *Size `yaml:"history_size,omitempty"`
 	// MarkDir must outlive the process but not the machine's boot: replicas keep there the marks
 	// that prove their disk current.
 	MarkDir string `yaml:"mark_dir,omitempty"`

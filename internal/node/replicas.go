@@ -26,6 +26,7 @@ func (n *Node) startReplicas() (err error) {
 		Quotas:    func() *wire.Quotas { return n.Maps.Atlas().Root().GetQuotas() },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, Founds: n.genesis.Awaits, LeastVoters: n.origin.leastVoters,
 		Submit: n.Caller.Submit, Backlog: n.transport.Backlog, Drained: n.isDrained,
+		HistoryBytes: n.Config.HistoryBytes(),
 	})
 	if err != nil {
 		return err

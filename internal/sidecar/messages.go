@@ -67,6 +67,9 @@ type request struct {
 	Values bool    `json:"values"`
 	After  *uint64 `json:"after"`
 
+	Cursor  client.Cursor `json:"cursor"`
+	FromNow bool          `json:"from_now"`
+
 	Query   query            `json:"query"`
 	Amounts map[string]int64 `json:"amounts"`
 	Hosts   []hostReport     `json:"hosts"`

@@ -13,6 +13,7 @@ var clientCalls = map[string]func(*connection, context.Context, *request) (any, 
 	"locate":        (*connection).locate,
 	"list":          (*connection).list,
 	"watch":         (*connection).watch,
+	"feed":          (*connection).feed,
 	"fenced_put":    (*connection).fencedPut,
 	"fenced_delete": (*connection).fencedDelete,
 	"search":        (*connection).search,
@@ -48,9 +49,33 @@ func (c *connection) watch(ctx context.Context, r *request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.stream(r, object{"kind": change.Kind, "revision": change.Revision, "record": recordOf(change.Record)})
+		c.stream(r, changeOf(change))
 	}
 	return nil, fmt.Errorf("%w: the watch was cancelled, or the sidecar is stopping", client.ErrRefused)
+}
+
+func (c *connection) feed(ctx context.Context, r *request) (any, error) {
+	var options []client.FeedOption
+	if r.FromNow {
+		options = append(options, client.FromNow())
+	}
+	for batch, err := range c.Client.Feed(ctx, r.Prefix, r.Cursor, options...) {
+		if err != nil {
+			return nil, err
+		}
+		changes := []object{}
+		for _, change := range batch.Changes {
+			changes = append(changes, changeOf(change))
+		}
+		c.stream(r, object{
+			"kind": batch.Kind, "home": batch.Home, "position": batch.Position, "changes": changes, "behind": batch.Behind, "unreachable": notNull(batch.Unreachable),
+		})
+	}
+	return nil, fmt.Errorf("%w: the feed was cancelled, or the sidecar is stopping", client.ErrRefused)
+}
+
+func changeOf(change client.Change) object {
+	return object{"kind": change.Kind, "revision": change.Revision, "record": recordOf(change.Record)}
 }
 
 func (c *connection) stream(r *request, item any) {

@@ -300,7 +300,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type HomeState_Phase int32
@@ -355,7 +355,7 @@ func (x HomeState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HomeState_Phase.Descriptor instead.
 func (HomeState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{31, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Command is the body of a request that changes a cell. The reply's body is a Results.
@@ -514,6 +514,7 @@ type Operation struct {
 	//	*Operation_Touch
 	//	*Operation_AmendHosts
 	//	*Operation_RetirePool
+	//	*Operation_Follow
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
@@ -740,6 +741,15 @@ func (x *Operation) GetRetirePool() *RetirePool {
 	return nil
 }
 
+func (x *Operation) GetFollow() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Follow); ok {
+			return x.Follow
+		}
+	}
+	return ""
+}
+
 func (x *Operation) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
@@ -822,6 +832,11 @@ type Operation_RetirePool struct {
 	RetirePool *RetirePool `protobuf:"bytes,120,opt,name=retire_pool,json=retirePool,proto3,oneof"`
 }
 
+type Operation_Follow struct {
+	// A home that keeps its history from now on. Result.count is its revision.
+	Follow string `protobuf:"bytes,140,opt,name=follow,proto3,oneof"`
+}
+
 func (*Operation_Write) isOperation_Kind() {}
 
 func (*Operation_Acquire) isOperation_Kind() {}
@@ -853,6 +868,8 @@ func (*Operation_Touch) isOperation_Kind() {}
 func (*Operation_AmendHosts) isOperation_Kind() {}
 
 func (*Operation_RetirePool) isOperation_Kind() {}
+
+func (*Operation_Follow) isOperation_Kind() {}
 
 // Write changes records of one home, each at most once, all or none.
 type Write struct {
@@ -2651,6 +2668,7 @@ type Query struct {
 	//	*Query_Stats
 	//	*Query_Export
 	//	*Query_Hosts
+	//	*Query_Feed
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// The most that the records or events in the answer to a get, list or watch may take. Zero is a
 	// whole page.
@@ -2759,6 +2777,15 @@ func (x *Query) GetHosts() *hostwire.HostsQuery {
 	return nil
 }
 
+func (x *Query) GetFeed() *FeedQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
@@ -2802,6 +2829,11 @@ type Query_Hosts struct {
 	Hosts *hostwire.HostsQuery `protobuf:"bytes,70,opt,name=hosts,proto3,oneof"`
 }
 
+type Query_Feed struct {
+	// May be stale, and then waits out its time unless there are changes at once.
+	Feed *FeedQuery `protobuf:"bytes,140,opt,name=feed,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -2815,6 +2847,8 @@ func (*Query_Stats) isQuery_Kind() {}
 func (*Query_Export) isQuery_Kind() {}
 
 func (*Query_Hosts) isQuery_Kind() {}
+
+func (*Query_Feed) isQuery_Kind() {}
 
 type ListQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2979,8 +3013,10 @@ func (x *StreamQuery) GetBriefRepeats() bool {
 type WatchQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Holds at least "home/".
-	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After  uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The answer ends between two batches, and its changes of owner name the record's bundle and pool.
+	Whole         bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3029,6 +3065,344 @@ func (x *WatchQuery) GetAfter() uint64 {
 	return 0
 }
 
+func (x *WatchQuery) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+// FeedQuery reads the events of several homes of one cell. Answer.parts has an answer for each, or if that has more for the first few.
+type FeedQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Homes         []*WatchQuery          `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedQuery) Reset() {
+	*x = FeedQuery{}
+	mi := &file_wire_cell_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedQuery) ProtoMessage() {}
+
+func (x *FeedQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
+func (*FeedQuery) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FeedQuery) GetHomes() []*WatchQuery {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+// FeedPosition is what a consumer has of one home. It holds this encoded.
+type FeedPosition struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint32                 `protobuf:"fixed32,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Checksum    uint32                 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Revision    uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// During the snapshot, the consumer has the keys up to `settled` as of the revision, and those
+	// from there up to `listed`, or with `listed_all` to the end, as of `listed_at`.
+	InSnapshot    bool   `protobuf:"varint,4,opt,name=in_snapshot,json=inSnapshot,proto3" json:"in_snapshot,omitempty"`
+	Settled       string `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
+	Listed        string `protobuf:"bytes,6,opt,name=listed,proto3" json:"listed,omitempty"`
+	ListedAll     bool   `protobuf:"varint,7,opt,name=listed_all,json=listedAll,proto3" json:"listed_all,omitempty"`
+	ListedAt      uint64 `protobuf:"varint,8,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPosition) Reset() {
+	*x = FeedPosition{}
+	mi := &file_wire_cell_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPosition) ProtoMessage() {}
+
+func (x *FeedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPosition.ProtoReflect.Descriptor instead.
+func (*FeedPosition) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FeedPosition) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetInSnapshot() bool {
+	if x != nil {
+		return x.InSnapshot
+	}
+	return false
+}
+
+func (x *FeedPosition) GetSettled() string {
+	if x != nil {
+		return x.Settled
+	}
+	return ""
+}
+
+func (x *FeedPosition) GetListed() string {
+	if x != nil {
+		return x.Listed
+	}
+	return ""
+}
+
+func (x *FeedPosition) GetListedAll() bool {
+	if x != nil {
+		return x.ListedAll
+	}
+	return false
+}
+
+func (x *FeedPosition) GetListedAt() uint64 {
+	if x != nil {
+		return x.ListedAt
+	}
+	return 0
+}
+
+// HistoryRequest asks a site for events that it has seen as a replica of a cell, which it need no longer be.
+type HistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cell          uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Query         *WatchQuery            `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	MaxBytes      uint32                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_wire_cell_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *HistoryRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetQuery() *WatchQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type HistoryReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cell  uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	// COMPACTED if the site does not have the next event. Unset if it is too busy to look.
+	Answer        *Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryReply) Reset() {
+	*x = HistoryReply{}
+	mi := &file_wire_cell_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryReply) ProtoMessage() {}
+
+func (x *HistoryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
+func (*HistoryReply) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *HistoryReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HistoryReply) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *HistoryReply) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+// Stay is a cell that has served a home, up to a revision.
+type Stay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stay) Reset() {
+	*x = Stay{}
+	mi := &file_wire_cell_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stay) ProtoMessage() {}
+
+func (x *Stay) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stay.ProtoReflect.Descriptor instead.
+func (*Stay) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Stay) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Stay) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type StatsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for Stats.controllers.
@@ -3054,7 +3428,7 @@ type StatsQuery struct {
 
 func (x *StatsQuery) Reset() {
 	*x = StatsQuery{}
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3440,7 @@ func (x *StatsQuery) String() string {
 func (*StatsQuery) ProtoMessage() {}
 
 func (x *StatsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3453,7 @@ func (x *StatsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatsQuery.ProtoReflect.Descriptor instead.
 func (*StatsQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{25}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatsQuery) GetControllers() bool {
@@ -3155,7 +3529,7 @@ type ExportQuery struct {
 
 func (x *ExportQuery) Reset() {
 	*x = ExportQuery{}
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3541,7 @@ func (x *ExportQuery) String() string {
 func (*ExportQuery) ProtoMessage() {}
 
 func (x *ExportQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3554,7 @@ func (x *ExportQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuery.ProtoReflect.Descriptor instead.
 func (*ExportQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{26}
+	return file_wire_cell_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportQuery) GetHome() string {
@@ -3227,13 +3601,19 @@ type Answer struct {
 	// The session is checked as a standby, and is not queued for any of the records.
 	ChecksStandby bool                 `protobuf:"varint,130,opt,name=checks_standby,json=checksStandby,proto3" json:"checks_standby,omitempty"`
 	Hosts         []*hostwire.HostList `protobuf:"bytes,70,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Parts         []*Answer            `protobuf:"bytes,140,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Of a list of one home: as in HomeState.
+	Followed bool `protobuf:"varint,141,opt,name=followed,proto3" json:"followed,omitempty"`
+	// Of history that the replica lacks: the earlier cell in which the home had the next event, or else this cell's former voters.
+	EarlierCell   uint64   `protobuf:"varint,142,opt,name=earlier_cell,json=earlierCell,proto3" json:"earlier_cell,omitempty"`
+	FormerVoters  []string `protobuf:"bytes,143,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3625,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3638,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27}
+	return file_wire_cell_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Answer) GetCode() Code {
@@ -3387,6 +3767,34 @@ func (x *Answer) GetHosts() []*hostwire.HostList {
 	return nil
 }
 
+func (x *Answer) GetParts() []*Answer {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Answer) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *Answer) GetEarlierCell() uint64 {
+	if x != nil {
+		return x.EarlierCell
+	}
+	return 0
+}
+
+func (x *Answer) GetFormerVoters() []string {
+	if x != nil {
+		return x.FormerVoters
+	}
+	return nil
+}
+
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3405,7 +3813,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3825,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3838,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28}
+	return file_wire_cell_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Record) GetKey() string {
@@ -3490,17 +3898,19 @@ func (x *Record) GetQueue() []string {
 }
 
 type Event struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Event_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.wire.Event_Kind" json:"kind,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Record        *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     Event_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.wire.Event_Kind" json:"kind,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Record   *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// It is of the same batch as the answer's event before it.
+	Joined        bool `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3922,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3935,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29}
+	return file_wire_cell_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -3547,6 +3957,13 @@ func (x *Event) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Event) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
 }
 
 type Stats struct {
@@ -3585,7 +4002,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +4014,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +4027,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stats) GetOffDuty() []string {
@@ -3767,14 +4184,18 @@ type HomeState struct {
 	// The size of the records' values.
 	Bytes uint64 `protobuf:"varint,12,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The cell neither installs, thaws nor restores the home under a lower epoch.
-	Bar           uint64 `protobuf:"varint,30,opt,name=bar,proto3" json:"bar,omitempty"`
+	Bar uint64 `protobuf:"varint,30,opt,name=bar,proto3" json:"bar,omitempty"`
+	// The home has been watched or fed from, so its replicas save its events.
+	Followed bool `protobuf:"varint,140,opt,name=followed,proto3" json:"followed,omitempty"`
+	// Where it has been since then, oldest first.
+	Stays         []*Stay `protobuf:"bytes,141,rep,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HomeState) Reset() {
 	*x = HomeState{}
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +4207,7 @@ func (x *HomeState) String() string {
 func (*HomeState) ProtoMessage() {}
 
 func (x *HomeState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +4220,7 @@ func (x *HomeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeState.ProtoReflect.Descriptor instead.
 func (*HomeState) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{31}
+	return file_wire_cell_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HomeState) GetName() string {
@@ -3893,6 +4314,20 @@ func (x *HomeState) GetBar() uint64 {
 	return 0
 }
 
+func (x *HomeState) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *HomeState) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
 // ExportPage is part of a home. The pages are consistent with each other if the home is frozen.
 type ExportPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3915,14 +4350,16 @@ type ExportPage struct {
 	// silent_ms counts no time before the replica had the freeze.
 	Silent []*SessionRound `protobuf:"bytes,22,rep,name=silent,proto3" json:"silent,omitempty"`
 	// On the last page.
-	Hosts         *hostwire.HostList `protobuf:"bytes,70,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts *hostwire.HostList `protobuf:"bytes,70,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// On the last page: as in HomeState. A home that is followed has at least one.
+	Stays         []*Stay `protobuf:"bytes,140,rep,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4371,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4384,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{32}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportPage) GetAfter() string {
@@ -4034,6 +4471,13 @@ func (x *ExportPage) GetHosts() *hostwire.HostList {
 	return nil
 }
 
+func (x *ExportPage) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
 // MovedSession is what a home's claims do not say of a session.
 type MovedSession struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -4050,7 +4494,7 @@ type MovedSession struct {
 
 func (x *MovedSession) Reset() {
 	*x = MovedSession{}
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4506,7 @@ func (x *MovedSession) String() string {
 func (*MovedSession) ProtoMessage() {}
 
 func (x *MovedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4519,7 @@ func (x *MovedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedSession.ProtoReflect.Descriptor instead.
 func (*MovedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{33}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MovedSession) GetSession() uint64 {
@@ -4138,7 +4582,7 @@ type Voided struct {
 
 func (x *Voided) Reset() {
 	*x = Voided{}
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4594,7 @@ func (x *Voided) String() string {
 func (*Voided) ProtoMessage() {}
 
 func (x *Voided) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4607,7 @@ func (x *Voided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voided.ProtoReflect.Descriptor instead.
 func (*Voided) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34}
+	return file_wire_cell_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Voided) GetHome() string {
@@ -4229,7 +4673,7 @@ type SessionRound struct {
 
 func (x *SessionRound) Reset() {
 	*x = SessionRound{}
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4241,7 +4685,7 @@ func (x *SessionRound) String() string {
 func (*SessionRound) ProtoMessage() {}
 
 func (x *SessionRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4254,7 +4698,7 @@ func (x *SessionRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRound.ProtoReflect.Descriptor instead.
 func (*SessionRound) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35}
+	return file_wire_cell_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SessionRound) GetSession() uint64 {
@@ -4325,7 +4769,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4781,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4794,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36}
+	return file_wire_cell_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Deal) GetHeirs() []*Deal_Heir {
@@ -4381,7 +4825,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4837,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4850,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{37}
+	return file_wire_cell_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recall) GetKey() string {
@@ -4458,7 +4902,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4914,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4927,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{38}
+	return file_wire_cell_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Claim) GetSession() uint64 {
@@ -4616,7 +5060,7 @@ type SavedRecord struct {
 
 func (x *SavedRecord) Reset() {
 	*x = SavedRecord{}
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +5072,7 @@ func (x *SavedRecord) String() string {
 func (*SavedRecord) ProtoMessage() {}
 
 func (x *SavedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +5085,7 @@ func (x *SavedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRecord.ProtoReflect.Descriptor instead.
 func (*SavedRecord) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{39}
+	return file_wire_cell_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SavedRecord) GetKey() string {
@@ -4889,7 +5333,7 @@ type Before struct {
 
 func (x *Before) Reset() {
 	*x = Before{}
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +5345,7 @@ func (x *Before) String() string {
 func (*Before) ProtoMessage() {}
 
 func (x *Before) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +5358,7 @@ func (x *Before) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Before.ProtoReflect.Descriptor instead.
 func (*Before) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{40}
+	return file_wire_cell_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Before) GetPool() string {
@@ -4993,7 +5437,7 @@ type SavedSession struct {
 
 func (x *SavedSession) Reset() {
 	*x = SavedSession{}
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5005,7 +5449,7 @@ func (x *SavedSession) String() string {
 func (*SavedSession) ProtoMessage() {}
 
 func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5018,7 +5462,7 @@ func (x *SavedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
 func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{41}
+	return file_wire_cell_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SavedSession) GetController() *Controller {
@@ -5205,15 +5649,17 @@ type SavedCell struct {
 	// The sessions' leases have been held against their prefixes as whole homes and key spaces.
 	WholePrefixes bool `protobuf:"varint,20,opt,name=whole_prefixes,json=wholePrefixes,proto3" json:"whole_prefixes,omitempty"`
 	// How many sessions the cell takes, if its records have raised that.
-	Places        uint32  `protobuf:"varint,27,opt,name=places,proto3" json:"places,omitempty"`
-	Quotas        *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Places uint32 `protobuf:"varint,27,opt,name=places,proto3" json:"places,omitempty"`
+	// The sites that have stopped voting since a home here was first followed, oldest first.
+	FormerVoters  []string `protobuf:"bytes,141,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
+	Quotas        *Quotas  `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5225,7 +5671,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5238,7 +5684,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{42}
+	return file_wire_cell_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SavedCell) GetFence() uint64 {
@@ -5360,6 +5806,13 @@ func (x *SavedCell) GetPlaces() uint32 {
 	return 0
 }
 
+func (x *SavedCell) GetFormerVoters() []string {
+	if x != nil {
+		return x.FormerVoters
+	}
+	return nil
+}
+
 func (x *SavedCell) GetQuotas() *Quotas {
 	if x != nil {
 		return x.Quotas
@@ -5379,7 +5832,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5391,7 +5844,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5404,7 +5857,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{43}
+	return file_wire_cell_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SavedReceipts) GetIds() []uint64 {
@@ -5448,7 +5901,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5913,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5926,7 @@ func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Lots.ProtoReflect.Descriptor instead.
 func (*Stats_Lots) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *Stats_Lots) GetSize() uint32 {
@@ -5531,7 +5984,7 @@ type Stats_Holdings struct {
 
 func (x *Stats_Holdings) Reset() {
 	*x = Stats_Holdings{}
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5996,7 @@ func (x *Stats_Holdings) String() string {
 func (*Stats_Holdings) ProtoMessage() {}
 
 func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +6009,7 @@ func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Holdings.ProtoReflect.Descriptor instead.
 func (*Stats_Holdings) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 1}
 }
 
 func (x *Stats_Holdings) GetSite() string {
@@ -5596,7 +6049,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5608,7 +6061,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5621,7 +6074,7 @@ func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Attached.ProtoReflect.Descriptor instead.
 func (*Stats_Attached) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30, 2}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 2}
 }
 
 func (x *Stats_Attached) GetSession() uint64 {
@@ -5691,7 +6144,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5703,7 +6156,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5716,7 +6169,7 @@ func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool.ProtoReflect.Descriptor instead.
 func (*Stats_Pool) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30, 3}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 3}
 }
 
 func (x *Stats_Pool) GetName() string {
@@ -5787,7 +6240,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +6252,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +6265,7 @@ func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Room.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Room) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30, 3, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 3, 0}
 }
 
 func (x *Stats_Pool_Room) GetSite() string {
@@ -5885,7 +6338,7 @@ type Stats_Pool_Share struct {
 
 func (x *Stats_Pool_Share) Reset() {
 	*x = Stats_Pool_Share{}
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5897,7 +6350,7 @@ func (x *Stats_Pool_Share) String() string {
 func (*Stats_Pool_Share) ProtoMessage() {}
 
 func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5910,7 +6363,7 @@ func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Share.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Share) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30, 3, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 3, 1}
 }
 
 func (x *Stats_Pool_Share) GetRegion() string {
@@ -5952,7 +6405,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5964,7 +6417,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5977,7 +6430,7 @@ func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal_Heir.ProtoReflect.Descriptor instead.
 func (*Deal_Heir) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Deal_Heir) GetSession() uint64 {
@@ -6004,7 +6457,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[51]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6016,7 +6469,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[51]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6029,7 +6482,7 @@ func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession_Notice.ProtoReflect.Descriptor instead.
 func (*SavedSession_Notice) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{41, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *SavedSession_Notice) GetPosition() uint64 {
@@ -6065,7 +6518,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x12\x1e\n" +
 	"\n" +
 	"last_heirs\x18\x82\x01 \x03(\x06R\tlastHeirsJ\x04\b\t\x10\n" +
-	"\"\xf5\a\n" +
+	"\"\x90\b\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -6091,7 +6544,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vamend_hosts\x18F \x01(\v2\x18.kestrel.wire.AmendHostsH\x00R\n" +
 	"amendHosts\x12;\n" +
 	"\vretire_pool\x18x \x01(\v2\x18.kestrel.wire.RetirePoolH\x00R\n" +
-	"retirePool\x12\x18\n" +
+	"retirePool\x12\x19\n" +
+	"\x06follow\x18\x8c\x01 \x01(\tH\x00R\x06follow\x12\x18\n" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
 	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
@@ -6284,7 +6738,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
-	"\x06MOVING\x10\x02\"\xef\x02\n" +
+	"\x06MOVING\x10\x02\"\x9f\x03\n" +
 	"\x05Query\x12\x12\n" +
 	"\x03get\x18\x01 \x01(\tH\x00R\x03get\x12-\n" +
 	"\x04list\x18\x02 \x01(\v2\x17.kestrel.wire.ListQueryH\x00R\x04list\x123\n" +
@@ -6292,7 +6746,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05watch\x18\x04 \x01(\v2\x18.kestrel.wire.WatchQueryH\x00R\x05watch\x120\n" +
 	"\x05stats\x18\x05 \x01(\v2\x18.kestrel.wire.StatsQueryH\x00R\x05stats\x123\n" +
 	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06export\x120\n" +
-	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12\x1b\n" +
+	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12.\n" +
+	"\x04feed\x18\x8c\x01 \x01(\v2\x17.kestrel.wire.FeedQueryH\x00R\x04feed\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
 	"\x04kind\"\x97\x01\n" +
 	"\tListQuery\x12\x16\n" +
@@ -6308,11 +6763,37 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12#\n" +
-	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\":\n" +
+	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\"P\n" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\x99\x02\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\";\n" +
+	"\tFeedQuery\x12.\n" +
+	"\x05homes\x18\x01 \x03(\v2\x18.kestrel.wire.WatchQueryR\x05homes\"\xf7\x01\n" +
+	"\fFeedPosition\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1f\n" +
+	"\vin_snapshot\x18\x04 \x01(\bR\n" +
+	"inSnapshot\x12\x18\n" +
+	"\asettled\x18\x05 \x01(\tR\asettled\x12\x16\n" +
+	"\x06listed\x18\x06 \x01(\tR\x06listed\x12\x1d\n" +
+	"\n" +
+	"listed_all\x18\a \x01(\bR\tlistedAll\x12\x1b\n" +
+	"\tlisted_at\x18\b \x01(\x04R\blistedAt\"\x81\x01\n" +
+	"\x0eHistoryRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12.\n" +
+	"\x05query\x18\x03 \x01(\v2\x18.kestrel.wire.WatchQueryR\x05query\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"`\n" +
+	"\fHistoryReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12,\n" +
+	"\x06answer\x18\x03 \x01(\v2\x14.kestrel.wire.AnswerR\x06answer\"6\n" +
+	"\x04Stay\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x99\x02\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
@@ -6326,7 +6807,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xef\x04\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\x83\x06\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -6347,7 +6828,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05after\x18\x0f \x01(\x04R\x05after\x12\x18\n" +
 	"\apadding\x18\x10 \x01(\fR\apadding\x12&\n" +
 	"\x0echecks_standby\x18\x82\x01 \x01(\bR\rchecksStandby\x12,\n" +
-	"\x05hosts\x18F \x03(\v2\x16.kestrel.wire.HostListR\x05hosts\"\xb8\x01\n" +
+	"\x05hosts\x18F \x03(\v2\x16.kestrel.wire.HostListR\x05hosts\x12+\n" +
+	"\x05parts\x18\x8c\x01 \x03(\v2\x14.kestrel.wire.AnswerR\x05parts\x12\x1b\n" +
+	"\bfollowed\x18\x8d\x01 \x01(\bR\bfollowed\x12\"\n" +
+	"\fearlier_cell\x18\x8e\x01 \x01(\x04R\vearlierCell\x12$\n" +
+	"\rformer_voters\x18\x8f\x01 \x03(\tR\fformerVoters\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -6356,11 +6841,12 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
-	"\x05queue\x18\b \x03(\tR\x05queue\"\xa7\x01\n" +
+	"\x05queue\x18\b \x03(\tR\x05queue\"\xbf\x01\n" +
 	"\x05Event\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Event.KindR\x04kind\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
-	"\x06record\x18\x03 \x01(\v2\x14.kestrel.wire.RecordR\x06record\"&\n" +
+	"\x06record\x18\x03 \x01(\v2\x14.kestrel.wire.RecordR\x06record\x12\x16\n" +
+	"\x06joined\x18\x04 \x01(\bR\x06joined\"&\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -6430,7 +6916,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\x04R\x04room\x12\x14\n" +
-	"\x05heirs\x18\x04 \x01(\rR\x05heirs\"\xbd\x03\n" +
+	"\x05heirs\x18\x04 \x01(\rR\x05heirs\"\x85\x04\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -6445,7 +6931,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x01(\x06R\x06source\x12\x1c\n" +
 	"\trestoring\x18\v \x01(\bR\trestoring\x12\x14\n" +
 	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x10\n" +
-	"\x03bar\x18\x1e \x01(\x04R\x03bar\"H\n" +
+	"\x03bar\x18\x1e \x01(\x04R\x03bar\x12\x1b\n" +
+	"\bfollowed\x18\x8c\x01 \x01(\bR\bfollowed\x12)\n" +
+	"\x05stays\x18\x8d\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\"H\n" +
 	"\x05Phase\x12\v\n" +
 	"\aSERVING\x10\x00\x12\n" +
 	"\n" +
@@ -6453,7 +6941,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\xb5\x03\n" +
+	"\aREFUSED\x10\x04\"\xe0\x03\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
@@ -6467,7 +6955,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06voided\x18\x14 \x03(\v2\x14.kestrel.wire.VoidedR\x06voided\x126\n" +
 	"\bsessions\x18\x15 \x03(\v2\x1a.kestrel.wire.MovedSessionR\bsessions\x122\n" +
 	"\x06silent\x18\x16 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x06silent\x12,\n" +
-	"\x05hosts\x18F \x01(\v2\x16.kestrel.wire.HostListR\x05hosts\"\xd0\x01\n" +
+	"\x05hosts\x18F \x01(\v2\x16.kestrel.wire.HostListR\x05hosts\x12)\n" +
+	"\x05stays\x18\x8c\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\"\xd0\x01\n" +
 	"\fMovedSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -6608,7 +7097,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\atouched\x18< \x01(\x04R\atouched\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xf3\x04\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x99\x05\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -6629,7 +7118,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vpassed_over\x18\x13 \x01(\x04R\n" +
 	"passedOver\x12%\n" +
 	"\x0ewhole_prefixes\x18\x14 \x01(\bR\rwholePrefixes\x12\x16\n" +
-	"\x06places\x18\x1b \x01(\rR\x06places\x12-\n" +
+	"\x06places\x18\x1b \x01(\rR\x06places\x12$\n" +
+	"\rformer_voters\x18\x8d\x01 \x03(\tR\fformerVoters\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
@@ -6675,7 +7165,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -6707,51 +7197,56 @@ var file_wire_cell_proto_goTypes = []any{
 	(*ListQuery)(nil),           // 27: kestrel.wire.ListQuery
 	(*StreamQuery)(nil),         // 28: kestrel.wire.StreamQuery
 	(*WatchQuery)(nil),          // 29: kestrel.wire.WatchQuery
-	(*StatsQuery)(nil),          // 30: kestrel.wire.StatsQuery
-	(*ExportQuery)(nil),         // 31: kestrel.wire.ExportQuery
-	(*Answer)(nil),              // 32: kestrel.wire.Answer
-	(*Record)(nil),              // 33: kestrel.wire.Record
-	(*Event)(nil),               // 34: kestrel.wire.Event
-	(*Stats)(nil),               // 35: kestrel.wire.Stats
-	(*HomeState)(nil),           // 36: kestrel.wire.HomeState
-	(*ExportPage)(nil),          // 37: kestrel.wire.ExportPage
-	(*MovedSession)(nil),        // 38: kestrel.wire.MovedSession
-	(*Voided)(nil),              // 39: kestrel.wire.Voided
-	(*SessionRound)(nil),        // 40: kestrel.wire.SessionRound
-	(*Deal)(nil),                // 41: kestrel.wire.Deal
-	(*Recall)(nil),              // 42: kestrel.wire.Recall
-	(*Claim)(nil),               // 43: kestrel.wire.Claim
-	(*SavedRecord)(nil),         // 44: kestrel.wire.SavedRecord
-	(*Before)(nil),              // 45: kestrel.wire.Before
-	(*SavedSession)(nil),        // 46: kestrel.wire.SavedSession
-	(*SavedCell)(nil),           // 47: kestrel.wire.SavedCell
-	(*SavedReceipts)(nil),       // 48: kestrel.wire.SavedReceipts
-	(*Stats_Lots)(nil),          // 49: kestrel.wire.Stats.Lots
-	(*Stats_Holdings)(nil),      // 50: kestrel.wire.Stats.Holdings
-	(*Stats_Attached)(nil),      // 51: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 52: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 53: kestrel.wire.Stats.Pool.Room
-	(*Stats_Pool_Share)(nil),    // 54: kestrel.wire.Stats.Pool.Share
-	(*Deal_Heir)(nil),           // 55: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 56: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 57: kestrel.wire.Shortage
-	(*Quotas)(nil),              // 58: kestrel.wire.Quotas
-	(*Touch)(nil),               // 59: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 60: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 61: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 62: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 63: kestrel.wire.HostList
-	(*Episode)(nil),             // 64: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 65: kestrel.wire.QuotaUse
+	(*FeedQuery)(nil),           // 30: kestrel.wire.FeedQuery
+	(*FeedPosition)(nil),        // 31: kestrel.wire.FeedPosition
+	(*HistoryRequest)(nil),      // 32: kestrel.wire.HistoryRequest
+	(*HistoryReply)(nil),        // 33: kestrel.wire.HistoryReply
+	(*Stay)(nil),                // 34: kestrel.wire.Stay
+	(*StatsQuery)(nil),          // 35: kestrel.wire.StatsQuery
+	(*ExportQuery)(nil),         // 36: kestrel.wire.ExportQuery
+	(*Answer)(nil),              // 37: kestrel.wire.Answer
+	(*Record)(nil),              // 38: kestrel.wire.Record
+	(*Event)(nil),               // 39: kestrel.wire.Event
+	(*Stats)(nil),               // 40: kestrel.wire.Stats
+	(*HomeState)(nil),           // 41: kestrel.wire.HomeState
+	(*ExportPage)(nil),          // 42: kestrel.wire.ExportPage
+	(*MovedSession)(nil),        // 43: kestrel.wire.MovedSession
+	(*Voided)(nil),              // 44: kestrel.wire.Voided
+	(*SessionRound)(nil),        // 45: kestrel.wire.SessionRound
+	(*Deal)(nil),                // 46: kestrel.wire.Deal
+	(*Recall)(nil),              // 47: kestrel.wire.Recall
+	(*Claim)(nil),               // 48: kestrel.wire.Claim
+	(*SavedRecord)(nil),         // 49: kestrel.wire.SavedRecord
+	(*Before)(nil),              // 50: kestrel.wire.Before
+	(*SavedSession)(nil),        // 51: kestrel.wire.SavedSession
+	(*SavedCell)(nil),           // 52: kestrel.wire.SavedCell
+	(*SavedReceipts)(nil),       // 53: kestrel.wire.SavedReceipts
+	(*Stats_Lots)(nil),          // 54: kestrel.wire.Stats.Lots
+	(*Stats_Holdings)(nil),      // 55: kestrel.wire.Stats.Holdings
+	(*Stats_Attached)(nil),      // 56: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 57: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 58: kestrel.wire.Stats.Pool.Room
+	(*Stats_Pool_Share)(nil),    // 59: kestrel.wire.Stats.Pool.Share
+	(*Deal_Heir)(nil),           // 60: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 61: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 62: kestrel.wire.Shortage
+	(*Quotas)(nil),              // 63: kestrel.wire.Quotas
+	(*Touch)(nil),               // 64: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 65: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 66: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 67: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 68: kestrel.wire.HostList
+	(*Episode)(nil),             // 69: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 70: kestrel.wire.QuotaUse
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
-	40, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
-	40, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
-	41, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
-	42, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	57, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	58, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
+	45, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
+	45, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
+	46, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
+	47, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
+	62, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	63, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
 	7,  // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	12, // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -6765,8 +7260,8 @@ var file_wire_cell_proto_depIdxs = []int32{
 	21, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
 	19, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	59, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	60, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	64, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	65, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
 	18, // 22: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
 	8,  // 23: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
 	9,  // 24: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
@@ -6774,69 +7269,76 @@ var file_wire_cell_proto_depIdxs = []int32{
 	9,  // 26: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
 	17, // 27: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
 	1,  // 28: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	37, // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	42, // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
 	24, // 30: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
 	0,  // 31: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
 	25, // 32: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	36, // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	36, // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	41, // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	41, // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
 	25, // 35: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	61, // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	66, // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
 	2,  // 37: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
 	27, // 38: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
 	28, // 39: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
 	29, // 40: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	30, // 41: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	31, // 42: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	62, // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	17, // 44: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,  // 45: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	36, // 46: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	33, // 47: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	25, // 48: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	34, // 49: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	35, // 50: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	37, // 51: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	63, // 52: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	3,  // 53: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	33, // 54: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 55: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	24, // 56: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	36, // 57: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	52, // 58: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	51, // 59: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	64, // 60: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	50, // 61: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	65, // 62: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,  // 63: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	44, // 64: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	39, // 65: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	38, // 66: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	40, // 67: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	63, // 68: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	9,  // 69: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	55, // 70: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 71: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	43, // 72: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	43, // 73: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	45, // 74: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 75: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	56, // 76: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	57, // 77: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 78: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 79: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	58, // 80: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	49, // 81: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 82: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	54, // 83: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	53, // 84: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	49, // 85: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25, // 86: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	35, // 41: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	36, // 42: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	67, // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	30, // 44: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
+	29, // 45: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
+	29, // 46: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
+	37, // 47: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
+	17, // 48: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,  // 49: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	41, // 50: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	38, // 51: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	25, // 52: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	39, // 53: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	40, // 54: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	42, // 55: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	68, // 56: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	37, // 57: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
+	3,  // 58: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	38, // 59: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 60: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24, // 61: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	41, // 62: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	57, // 63: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	56, // 64: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	69, // 65: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	55, // 66: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	70, // 67: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,  // 68: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	34, // 69: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
+	49, // 70: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	44, // 71: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	43, // 72: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	45, // 73: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	68, // 74: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	34, // 75: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
+	9,  // 76: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	60, // 77: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 78: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	48, // 79: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	48, // 80: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	50, // 81: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 82: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	61, // 83: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	62, // 84: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 85: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 86: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	63, // 87: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	54, // 88: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 89: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	59, // 90: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	58, // 91: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	54, // 92: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25, // 93: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -6865,6 +7367,7 @@ func file_wire_cell_proto_init() {
 		(*Operation_Touch)(nil),
 		(*Operation_AmendHosts)(nil),
 		(*Operation_RetirePool)(nil),
+		(*Operation_Follow)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}
@@ -6876,16 +7379,17 @@ func file_wire_cell_proto_init() {
 		(*Query_Stats)(nil),
 		(*Query_Export)(nil),
 		(*Query_Hosts)(nil),
+		(*Query_Feed)(nil),
 	}
-	file_wire_cell_proto_msgTypes[35].OneofWrappers = []any{}
-	file_wire_cell_proto_msgTypes[39].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[40].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   52,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,7 +3,7 @@
 This package talks to one node's HTTP port. A controller that must fail over uses kestrel.sidecar.
 """
 
-from .client import Answer, Census, Change, Client, Host, Record, Total, space_key
+from .client import Answer, Census, Change, Client, FeedBatch, Host, Record, Total, space_key
 from .errors import (
     Compacted,
     Denied,
@@ -32,6 +32,7 @@ __all__ = [
     "Denied",
     "Error",
     "Exists",
+    "FeedBatch",
     "Fenced",
     "Held",
     "Host",

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from .clock import now
-from .errors import Refused, Unknown
+from .errors import Compacted, Denied, Refused, Unknown
 from .identity import Identity
 from .transport import Message, Transport
 
@@ -18,6 +18,8 @@ _CUT_MS_PER_HOST = 0.0005
 _DRIFT = 1.011  # Two clocks may differ in rate by this factor.
 _COVERED_MS = 3000
 _SPACE_HOMES = 64
+_FEED_PATIENCE_SECONDS = 14
+_FEED_PAUSE_SECONDS = 0.2
 
 
 @dataclass(frozen=True)
@@ -28,6 +30,8 @@ class Record:
     owner: str
     fence: int
     queue: list[str]
+    bundle: str = ""
+    pool: str = ""
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,21 @@ class Change:
     kind: str
     revision: int
     record: Record
+
+
+@dataclass(frozen=True)
+class FeedBatch:
+    """A step of a feed: "SNAPSHOT", "SYNCED", "CHANGES" or "PROGRESS" of a home, or a "STATUS" of none.
+
+    Apply its changes in order, and then, if it has a home, set cursor[home] = position.
+    """
+
+    kind: str
+    home: str
+    position: str
+    changes: list[Change]
+    behind: int
+    unreachable: list[str]
 
 
 @dataclass(frozen=True)
@@ -96,7 +115,13 @@ def _record(fields: Message) -> Record:
         fields["owner"],
         int(fields["fence"]),
         fields["queue"],
+        fields["bundle"],
+        fields["pool"],
     )
+
+
+def _change(fields: Message) -> Change:
+    return Change(fields["kind"], int(fields["revision"]), _record(fields["record"]))
 
 
 class Client:
@@ -127,11 +152,7 @@ class Client:
         """
         pages = self._watch({"prefix": prefix, "after": after})
         next(pages)
-        return (
-            Change(change["kind"], int(change["revision"]), _record(change["record"]))
-            for page in pages
-            for change in page["changes"]
-        )
+        return (_change(change) for page in pages for change in page["changes"])
 
     def _watch(self, request: Message) -> Iterator[Message]:
         while True:
@@ -146,6 +167,47 @@ class Client:
             except Unknown as error:
                 if not started or not isinstance(error.__cause__, TimeoutError):
                     raise
+
+    def feed(
+        self, prefix: str, cursor: Mapping[str, str] | None = None, *, from_now: bool = False
+    ) -> Iterator[FeedBatch]:
+        """Yield a snapshot of the records under a prefix, in any homes, and then every change to them.
+
+        Homes that are in the cursor resume there, or raise Compacted if that is too late. With from_now, the
+        others have an empty snapshot. The feed resumes by itself if its node is back within 14 s.
+        """
+        status = None
+        for fields in self._feed({"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}):
+            if fields == status:
+                continue
+            if fields["kind"] == "STATUS":
+                status = fields
+            yield FeedBatch(
+                fields["kind"],
+                fields["home"],
+                fields["position"],
+                list(map(_change, fields["changes"])),
+                fields["behind"],
+                fields["unreachable"],
+            )
+
+    def _feed(self, request: Message) -> Iterator[Message]:
+        heard = now()
+        while True:
+            try:
+                for page in self.transport.stream("Ownership/Feed", request):
+                    for batch in page["batches"]:
+                        if batch["home"]:
+                            request["cursor"][batch["home"]] = batch["position"]
+                        elif not batch["behind"]:
+                            request["from_now"] = False
+                        yield batch
+                    heard = now()
+                raise Refused("the node ended the feed")
+            except (Refused, Unknown) as error:
+                if isinstance(error, Compacted | Denied) or now() - heard > _FEED_PATIENCE_SECONDS:
+                    raise
+            time.sleep(_FEED_PAUSE_SECONDS)
 
     def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
         """Save a value under a fence, and return the record's new version."""

@@ -51,7 +51,7 @@ class OverQuota(Refused):
 
 
 class Compacted(Refused):
-    """A watch starts before the oldest change that the cell has kept."""
+    """A watch or a feed starts before the oldest change that is kept."""
 
 
 # Each of the API's failure reasons has a gRPC status code of its own, but for EXISTS.

@@ -22,7 +22,7 @@ Message = dict[str, Any]
 # A node that is asked to sends an empty line each second. A stream that is silent for this long is dead,
 # as after its node has lost power, of which TCP alone would tell a reader nothing.
 SILENCE_SECONDS = 4.0
-_ENDLESS = {"Ownership/Events", "Ownership/Watch"}
+_ENDLESS = {"Ownership/Events", "Ownership/Watch", "Ownership/Feed"}
 _WRITES = {"Ownership/Put", "Ownership/Batch"}
 _FRESH_SECONDS = 1.0
 # A node hangs up on a larger request, which would leave its outcome unknown.

@@ -75,6 +75,15 @@ class ControllerTest(unittest.TestCase):
         self.assertEqual(next(c for c in changes if c.kind == "PUT").record.value, b"\xff\x00")
         self.assertEqual(len(self.client.locate(self.key).voters), 3)
 
+    def test_a_feed_resumes_with_whole_batches(self) -> None:
+        session = self.session("a")
+        session.create(self.key, b"old")
+        synced = next(batch for batch in self.client.feed(self.key, from_now=True) if batch.home)
+        self.assertEqual((synced.kind, synced.changes), ("SYNCED", []))
+        session.create_bundle("fed", {self.key + "a": b"1", self.key + "b": b"2"})
+        batch = next(b for b in self.client.feed(self.key, {synced.home: synced.position}) if b.changes)
+        self.assertEqual([c.record.value for c in batch.changes if c.kind == "PUT"], [b"1", b"2"])
+
     def test_a_batch_is_all_or_none(self) -> None:
         session = self.session("a")
         first = session.create_bundle("pair", {self.key + "b": b"1", self.key + "a": b"2"})

@@ -28,6 +28,7 @@ type Cell struct {
 // New starts a cell's replica from whatever its disk holds.
 func New(config replica.Config, now time.Duration) (*Cell, error) {
 	state := lease.New()
+	state.Cell = uint64(config.Group)
 	member, err := replica.New(config, state, now)
 	if err != nil {
 		return nil, err

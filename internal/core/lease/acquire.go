@@ -170,6 +170,8 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 	if len(acquire.Create) > 1 {
 		how, result.Code = passed, wire.Code_QUEUED
 	}
+	s.events.beginBatch()
+	defer s.events.endBatch()
 	for _, m := range acquire.Create {
 		r := s.create(h, m.Key)
 		s.setBundle(r, acquire.Bundle)

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"strings"
 
 	"example.com/kestrel/internal/wire"
@@ -8,7 +9,7 @@ import (
 
 const (
 	// A replica remembers about this much of its latest events. A watcher that falls further
-	// behind is told so, and lists again.
+	// behind reads the home's chronicle.
 	maxEventBytes      = 12 << 20
 	eventOverheadBytes = 160
 	// A value keeps its whole log entry in memory, so an event also goes after this much more log.
@@ -19,12 +20,18 @@ const (
 )
 
 type event struct {
-	kind       wire.Event_Kind
+	kind wire.Event_Kind
+	// joined says that the home's event before this one is of the same write, batch or creation.
+	joined     bool
 	key, owner string
 	value      []byte
 	version    uint64
 	fence      Fence
+	// labels is set in a followed home's changes of owner.
+	labels *labels
 }
+
+type labels struct{ bundle, pool string }
 
 func (e event) size() int { return len(e.value) + eventOverheadBytes }
 
@@ -35,6 +42,8 @@ type eventLog struct {
 	bytes int
 	// volume is how many bytes of commands have been applied.
 	volume int
+	// inBatch is set while the events of one batch are made, and begun from the first of them on.
+	inBatch, begun bool
 }
 
 // eventRun is some events of one home and one command that follow each other.
@@ -43,9 +52,18 @@ type eventRun struct {
 	volume, count int
 }
 
+// beginBatch joins the events that are made until endBatch.
+func (log *eventLog) beginBatch() { log.inBatch = true }
+
+func (log *eventLog) endBatch() { log.inBatch, log.begun = false, false }
+
 func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
 	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence}
+	e.joined, log.begun = log.begun, log.inBatch
+	if h.Followed {
+		s.chronicle.add(r, &e)
+	}
 	h.Revision++
 	h.events.push(e)
 	log.bytes += e.size()
@@ -117,21 +135,72 @@ func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool)
 	if query.After < before && h.droppedUnder(query.Prefix, before-query.After) {
 		return &wire.Answer{Code: wire.Code_COMPACTED, Position: before}, true
 	}
-	answer := &wire.Answer{Position: max(query.After, before)}
-	p, first := page{answer: answer, limit: maxBytes}, int(answer.Position-before)
-	for i := first; i < h.events.len(); i++ {
-		e := h.events.at(i)
-		wanted := strings.HasPrefix(e.key, query.Prefix)
-		if answer.More = i-first == maxScanned || wanted && !p.fits(e.size()+len(e.key)+len(e.owner)); answer.More {
-			break
-		}
-		if answer.Position++; wanted {
-			answer.Events = append(answer.Events, &wire.Event{Kind: e.kind, Revision: answer.Position, Record: &wire.Record{
-				Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence),
-			}})
-		}
-	}
+	answer := eventPage(&h.events, before, query, maxBytes)
 	s.effort += int(answer.Position-query.After) * scannedEffort
 	// A watcher of a quiet prefix in a busy home is moved on before its place is forgotten.
 	return answer, len(answer.Events) > 0 || answer.More || answer.Position-query.After >= uint64(min(maxPassedOver, h.events.len()/4))
+}
+
+// eventPage answers a query from the events that follow a revision.
+func eventPage(events *fifo[event], before uint64, query *wire.WatchQuery, maxBytes int) *wire.Answer {
+	answer := &wire.Answer{Position: max(query.After, before)}
+	p, first := page{answer: answer, limit: maxBytes}, int(answer.Position-before)
+	for start := first; start < events.len(); {
+		end, bytes := nextBatch(events, start, query)
+		answer.More = start-first >= maxScanned || bytes > 0 && !p.fits(bytes)
+		if answer.More {
+			break
+		}
+		for joined := false; start < end; start++ {
+			answer.Position++
+			if e := events.at(start); strings.HasPrefix(e.key, query.Prefix) {
+				answer.Events = append(answer.Events, &wire.Event{Kind: e.kind, Revision: answer.Position, Joined: joined, Record: e.record(query.Whole)})
+				joined = true
+			}
+		}
+	}
+	return answer
+}
+
+// nextBatch returns where an answer may next end, and what the wanted events up to there take.
+func nextBatch(events *fifo[event], start int, query *wire.WatchQuery) (end, bytes int) {
+	for end = start; end < events.len(); end++ {
+		e := events.at(end)
+		if end > start && (!query.Whole || !e.joined) {
+			break
+		}
+		if strings.HasPrefix(e.key, query.Prefix) {
+			bytes += e.size() + len(e.key) + len(e.owner)
+		}
+	}
+	return end, bytes
+}
+
+func (e *event) record(labelled bool) *wire.Record {
+	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence)}
+	if labelled && e.labels != nil {
+		record.Bundle, record.Pool = e.labels.bundle, e.labels.pool
+	}
+	return record
+}
+
+// feed answers for one home after another, until the page is full.
+func (s *State) feed(query *wire.FeedQuery, maxBytes int) (answer *wire.Answer, news bool) {
+	answer = &wire.Answer{}
+	room := cmp.Or(maxBytes, pageBytes)
+	for _, home := range query.GetHomes() {
+		part, _ := s.watch(home, max(room, 1))
+		if part.NeedsBytes > 0 && !news {
+			return &wire.Answer{NeedsBytes: part.NeedsBytes}, true
+		}
+		answer.Parts, answer.More = append(answer.Parts, part), part.More
+		if part.More {
+			return answer, true
+		}
+		if len(part.Events) > 0 || part.Code != wire.Code_OK {
+			room -= part.SizeVT()
+			news = true
+		}
+	}
+	return answer, news
 }

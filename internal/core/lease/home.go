@@ -17,6 +17,8 @@ type home struct {
 	events  fifo[event]
 	hosts   hostList
 	meters  []meter
+	// passage is where the next event of a followed home goes, if it has had one since the last checkpoint.
+	passage *passage
 	// dropped holds the keys of the last few events before those.
 	dropped fifo[string]
 }

@@ -247,6 +247,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	}
 	if page.Next == "" {
 		s.replaceHosts(h, page.Hosts)
+		h.arriveFrom(page.Stays)
 		for _, moved := range page.Sessions {
 			s.welcome(h, moved)
 		}
@@ -325,11 +326,11 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 	if page.Next == "" && !h.serving() {
 		page.Cancelled, page.Voided = s.receipts.matching(cancelledIn(h)), s.voidedIn(h)
 		page.Sessions, page.Silent = s.movedSessions(h), s.silentClaimants(h)
-		page.Hosts = h.hosts.export(h.Name)
+		page.Hosts, page.Stays = h.hosts.export(h.Name), s.staysOnLeaving(h)
 		if len(page.Records) > 0 && page.SizeVT() > size+exportPageBytes/2 {
 			// So much needs a page of its own.
 			page.Next, page.Cancelled, page.Voided, page.Sessions, page.Silent = page.Records[len(page.Records)-1].Key, nil, nil, nil, nil
-			page.Hosts = nil
+			page.Hosts, page.Stays = nil, nil
 		}
 	}
 	return &wire.Answer{Page: page, Home: h.HomeState}

@@ -77,6 +77,8 @@ func homeOf(operation *wire.Operation) (string, error) {
 		return limits.Home(kind.Revoke.GetKey())
 	case *wire.Operation_AmendHosts:
 		return kind.AmendHosts.GetHome(), nil
+	case *wire.Operation_Follow:
+		return limits.Home(kind.Follow + "/-")
 	}
 	return operation.GetAttach().GetHome(), nil
 }
@@ -105,6 +107,9 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.amendHosts(h, kind.AmendHosts)
 	case *wire.Operation_RetirePool:
 		return s.retirePool(kind.RetirePool)
+	case *wire.Operation_Follow:
+		h.Followed = true
+		return &wire.Result{Count: h.Revision}
 	case *wire.Operation_CopyDrains:
 		return s.copyDrains(kind.CopyDrains)
 	case *wire.Operation_RaiseFences:

@@ -56,6 +56,8 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 		answer, news = s.stream(kind.Stream)
 	case *wire.Query_Watch:
 		answer, news = s.watch(kind.Watch, int(query.MaxBytes))
+	case *wire.Query_Feed:
+		answer, news = s.feed(kind.Feed, int(query.MaxBytes))
 	case *wire.Query_Stats:
 		answer = &wire.Answer{Stats: s.census(kind.Stats, s.stats())}
 	case *wire.Query_Hosts:
@@ -133,7 +135,7 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 		if h == nil {
 			return s.wrongCell(name)
 		}
-		answer.Position = h.Revision
+		answer.Position, answer.Followed = h.Revision, h.Followed
 	} else {
 		for _, other := range slices.Sorted(maps.Keys(s.homes)) {
 			if s.homes[other].serving() && strings.HasPrefix(other, name) {

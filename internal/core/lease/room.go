@@ -30,7 +30,7 @@ func (s *State) Use() replica.Use {
 	return replica.Use{
 		Saved:     1 + s.sizes.values + 2*s.sizes.keys + records*recordSavedBytes + receipts*receiptSavedBytes + s.sizes.noticeBytes + s.sizes.notices*noticeSavedBytes,
 		Index:     s.sizes.keys + records*recordIndexBytes + receipts*receiptIndexBytes + s.sizes.noticeBytes + s.sizes.notices*noticeIndexBytes,
-		Preloaded: s.preloaded.bytes, Events: s.events.held(),
+		Preloaded: s.preloaded.bytes, Events: s.events.held(), Past: s.chronicle.held(),
 	}
 }
 

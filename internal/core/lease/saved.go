@@ -178,6 +178,7 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 // Load replaces the state with what the table holds.
 func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	*s = State{
+		Cell: s.Cell, chronicle: &chronicle{},
 		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Touched: s.Touched, Pack: s.Pack, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: byKey(), contested: byKey(),
 		homes: map[string]*home{}, records: map[string]*record{}, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},

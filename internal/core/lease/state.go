@@ -31,6 +31,8 @@ const (
 
 // State is a cell's state. It implements replica.Machine.
 type State struct {
+	// Cell is the group's ID. It is local, and bears only on exports and on where to ask for past events.
+	Cell uint64
 	// Unfit, if set, names the sessions that cannot inherit now. It is local, and bears only on statistics.
 	Unfit func(SessionID) bool
 	// Unheard, if set, is how long a session has been silent. It is local, and bears only on statistics.
@@ -73,6 +75,7 @@ type State struct {
 	voided    voided
 	history   history
 	events    eventLog
+	chronicle *chronicle
 	unsaved   unsaved
 	preloaded preloaded
 	spare     spare

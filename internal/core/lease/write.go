@@ -139,6 +139,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 		return refusal
 	}
 
+	s.events.beginBatch()
 	for i, r := range records {
 		versions[i] = r.version + 1
 		if m := mutations[i]; m.Delete {
@@ -147,6 +148,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 			s.put(r, m.Value)
 		}
 	}
+	s.events.endBatch()
 	return &s.written
 }
 

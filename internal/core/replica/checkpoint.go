@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -66,7 +67,7 @@ func (r *Replica) checkpointDue() bool {
 		return true
 	}
 	// One checkpoint is written while the next one's log builds up.
-	return t.unsavedBytes >= min(threshold, r.unsavedLimit()/2)
+	return max(t.unsavedBytes, f.past) >= min(threshold, r.unsavedLimit()/2)
 }
 
 // hushed reports whether a failover's first writes may need the machine.
@@ -117,8 +118,12 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	}
 	keptAfter := min(r.logToKeep(), r.applied)
 	r.log.spill.keptAfter, r.table.freesLog = keptAfter, false
+	var past iter.Seq[ChangeBlock]
+	if chronicler, ok := r.machine.(Chronicler); ok {
+		past, r.table.pastSaved = chronicler.TakeChanges()
+	}
 	return StateWrite{
-		Generation: r.table.generation, Changes: r.table.take(), Checkpoint: checkpoint,
+		Generation: r.table.generation, Changes: r.table.take(), Checkpoint: checkpoint, Past: past,
 		Live: true, LiveBytes: r.footprint.savedLive, KeptEntries: r.applied - keptAfter,
 	}
 }

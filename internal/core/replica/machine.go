@@ -1,5 +1,7 @@
 package replica
 
+import "iter"
+
 // Table is the saved state of a state machine. Changes are visible at once and reach the disk
 // with the next checkpoint; until then the log stands in for them. Values are never modified
 // after they are passed in or handed out.
@@ -67,6 +69,22 @@ type Topical interface {
 // where they may write one day, and a home arrives from where it was. Leadership does not follow them.
 type Attended interface {
 	Incidental(command []byte) bool
+}
+
+// Chronicler is a Machine whose past changes each site keeps by itself, outside the replicated state.
+type Chronicler interface {
+	// TakeChanges returns those since the last checkpoint, or nil. Another goroutine may read them. Saved must be
+	// called once the checkpoint is.
+	TakeChanges() (blocks iter.Seq[ChangeBlock], saved func())
+	// VoterLeft is called, in log order, for each site that stops voting.
+	VoterLeft(site string)
+}
+
+// ChangeBlock is the changes of one topic after a revision, up to another. Its data is valid until the next block.
+type ChangeBlock struct {
+	Topic       string
+	After, Last uint64
+	Data        []byte
 }
 
 // Leased is a Machine that ends sessions. The news of that may have to be held back.

@@ -168,8 +168,18 @@ func (r *Replica) applyChange(entry *raftpb.Entry) {
 	}
 	r.setMembership(next)
 	r.steering.changedAt = r.now
+	r.noteFormerVoters(old.voterSites)
 	r.Hurry()
 	if len(old.Outgoing) > 0 && r.leader == r.identity.Replica {
 		r.Logger.Info("voters changed", "voters", r.membership.voterSites)
+	}
+}
+
+func (r *Replica) noteFormerVoters(before []string) {
+	chronicler, ok := r.machine.(Chronicler)
+	for _, site := range before {
+		if ok && !slices.Contains(r.membership.voterSites, site) {
+			chronicler.VoterLeft(site)
+		}
 	}
 }

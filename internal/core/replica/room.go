@@ -22,6 +22,8 @@ type Use struct {
 	// The rest is the state machine's. Saved is the size of its state on disk, Index what it must keep
 	// in memory, and Preloaded and Events what it keeps there by choice.
 	Saved, Index, Preloaded, Events int
+	// Past is what a Chronicler keeps for the next checkpoint, beyond the log.
+	Past int
 }
 
 // Room is what a node can spare for one replica, in bytes. It changes with what its others use.
@@ -57,6 +59,8 @@ type footprint struct {
 	// live is the size of the state, and savedLive its size at the last checkpoint. A machine that
 	// is not Sized has neither.
 	live, savedLive int
+	// past is Use.Past.
+	past int
 }
 
 func entriesBytes(entries []*raftpb.Entry) (bytes int) {
@@ -105,7 +109,8 @@ func (r *Replica) fit() {
 	if r.applied >= r.appended {
 		f.unapplied = 0
 	}
-	f.live, use.Log = use.Saved, f.kept+r.unsavedLog()
+	f.live, use.Log = use.Saved, f.kept+r.unsavedLog()+use.Past
+	f.past = use.Past
 	if f.Room = r.Room(use); isSized {
 		sized.Confine(f.Room)
 	}

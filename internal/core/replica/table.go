@@ -28,6 +28,8 @@ type table struct {
 	takenAt                   time.Duration
 	// freesLog says that the disk keeps log which nobody awaits any more.
 	freesLog bool
+	// pastSaved, if set, runs once the checkpoint that is being written is saved.
+	pastSaved func()
 	// waiting runs after the next checkpoint.
 	waiting []func()
 }
@@ -131,4 +133,8 @@ func (t *table) take() []Change {
 // finish ends a checkpoint.
 func (t *table) finish(checkpoint *wire.Checkpoint) {
 	t.saving, t.savingBytes, t.saved = nil, 0, checkpoint
+	if t.pastSaved != nil {
+		t.pastSaved()
+		t.pastSaved = nil
+	}
 }

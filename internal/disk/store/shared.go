@@ -50,7 +50,9 @@ type Shared struct {
 
 	space   atomic.Pointer[Space]
 	written atomic.Int64
-	poke    chan struct{}
+	// borrower is what Lend was given.
+	borrower atomic.Pointer[func(spare int64)]
+	poke     chan struct{}
 
 	mu     sync.Mutex
 	stores map[*Store]struct{}

@@ -38,6 +38,10 @@ type Space struct {
 // Space is at most a second, or a mebibyte of writes, old.
 func (n *Shared) Space() Space { return *n.space.Load() }
 
+// Lend has fit told, at each look at the disk, how much is free beyond twice the reserve. It must give back what that lacks, so
+// that files which the node can do without are gone before any cell refuses growth.
+func (n *Shared) Lend(fit func(spare int64)) { n.borrower.Store(&fit) }
+
 func (n *Shared) short() bool { return n.Space().Shortage != wire.Shortage_ENOUGH }
 
 func (n *Shared) measure() {
@@ -52,6 +56,9 @@ func (n *Shared) measure() {
 		largest = max(largest, s.compactedBytes())
 	}
 	space := spaceOf(total, free+n.scratch.Load(), largest)
+	if fit := n.borrower.Load(); fit != nil {
+		(*fit)(space.Free - 2*space.Reserve)
+	}
 	space.SlackBytes = slackBytes / int64(max(len(stores), 1))
 	if before := n.space.Swap(&space); space.Shortage > before.Shortage {
 		n.log.Warn("the disk is short of room; its cells refuse growth", "shortage", space.Shortage.String(), "free", space.Free, "reserve", space.Reserve)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"os"
 	"runtime"
@@ -35,6 +36,8 @@ type Config struct {
 	// PostscriptAfter is how long the log rests before its end is marked as synced, as it is at a close. Zero means never.
 	PostscriptAfter time.Duration
 	Logger          *slog.Logger
+	// SavePast, if set, takes each checkpoint's past changes before that is written.
+	SavePast func(iter.Seq[replica.ChangeBlock])
 	// Finished is called from another goroutine with the callbacks of writes that are synced.
 	Finished func(done ...func())
 	// Failed is called when the disk fails. It must not return.

@@ -33,6 +33,9 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		if write.Checkpoint == nil && len(write.Changes) == 0 {
 			continue
 		}
+		if write.Past != nil && s.SavePast != nil {
+			s.SavePast(write.Past)
+		}
 		s.awaitCompaction()
 		bytes := 0
 		for _, change := range write.Changes {

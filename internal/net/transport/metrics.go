@@ -15,7 +15,7 @@ var (
 	kindNames = map[Kind]string{
 		KindGroup: "group", KindReply: "reply", KindProxy: "forward", KindRenewal: "renewal",
 		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break", KindGone: "gone",
-		KindRefused: "refused",
+		KindRefused: "refused", KindHistory: "history", KindHistoryReply: "history_reply",
 	}
 	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed", "other_release"}
 

@@ -22,6 +22,9 @@ const (
 	KindGone Kind = 9
 	// KindRefused is KindGone for LaneRequest.
 	KindRefused Kind = 10
+	// KindHistory asks a site for past changes, and KindHistoryReply answers.
+	KindHistory      Kind = 14
+	KindHistoryReply Kind = 15
 )
 
 // Lane chooses how a message travels. Each stream lane has its own connection and queue, so a

@@ -3,327 +3,238 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"iter"
-	"sort"
+	"crypto/rand"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/gammazero/deque"
+	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/budget"
-	"example.com/kestrel/internal/node/route"
-	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/shared/limits"
 )
 
+// A feed keeps nothing for its consumer: it reads the next page once the last one has left. Each home first catches up by
+// itself (feed_home.go). It then joins the others of its cell, for all of which one query asks (feed_cell.go).
 const (
-	// watchWait is how long a replica keeps a feed's question. Nothing else would show that the
-	// replica has died, so this bounds how long changes can then be held up.
-	watchWait = 3 * time.Second
-	// voterPatience is how long each voter has to show changes that the nearest lacks.
-	voterPatience = 2 * time.Second
-	// A home has up to this many feeds for one prefix each, which spare the link the rest of the
-	// home's changes. Watchers of further prefixes share a feed of the whole home.
-	maxNarrowFeeds = 4
-	// A feed keeps changes this long if it has room. A watcher that is further behind asks the cell.
-	feedKeepsFor = 5 * time.Second
-	// changeBytes is about what a decoded change takes beyond its encoding.
-	changeBytes = 256
+	// statusPeriod is how often a feed says how it stands, and looks for new homes.
+	statusPeriod = time.Second
+	// namedUnreachable bounds the homes that a status names.
+	namedUnreachable = 100
+	// fedHomeBytes is about what a home costs a feed while it catches up.
+	fedHomeBytes = 4 << 10
 )
 
-// watches is what a node's watchers share.
-type watches struct {
-	shares
-	// kept is the memory of the changes in feeds. The pages on their way there take from waiting, or
-	// if the feed is behind from fetching, so that many idle feeds leave a busy one its room.
-	kept, waiting, fetching *budget.Tree
-
-	mu sync.Mutex
-	// feeds is by home, then by prefix.
-	feeds map[string]map[string]*feed
-}
-
-func newWatches(bytes int64) *watches {
-	return &watches{
-		shares: shares{calls: budget.NewTree(bytes / 2), answers: budget.NewTree(bytes / 8)},
-		kept:   budget.NewTree(bytes / 4), waiting: budget.NewTree(bytes / 16), fetching: budget.NewTree(bytes / 16),
-		feeds: map[string]map[string]*feed{},
-	}
-}
-
-// feed follows the changes under one prefix for all the watchers on this node that it covers.
+// feed is one call of Feed.
 type feed struct {
-	home, prefix string
-	stop         context.CancelFunc
-	// watchers is guarded by watches.mu.
-	watchers int
+	server *Server
+	who    caller
+	reader reader
+	stream *sharedStream
+	// id keeps the feed's shares of memory apart from those of others on its connection.
+	id, prefix string
+	mark       incarnation
+	end        context.CancelCauseFunc
+	running    sync.WaitGroup
+	// caughtUp hears when no home is behind any more.
+	caughtUp signal
+	// homes, and how many of the root's have been looked at, belong to the call's goroutine.
+	homes     map[string]bool
+	rootHomes int
 
 	mu sync.Mutex
-	// pages holds every change after floor, up to head.
-	pages       deque.Deque[feedPage]
-	floor, head uint64
-	// err is why the feed has ended. Once it is set, head stays as it is.
-	err error
-	// sleepers holds, by prefix, the watchers that have had everything. lengths counts their prefixes
-	// by length, so that a change finds its watchers without a look at the others.
-	sleepers map[string]map[*watcher]struct{}
-	lengths  map[int]int
+	// behind has the homes that are catching up, each with the error of its last try.
+	behind map[string]error
+	// joining has, for each cell that is being asked, the homes that its next query adds.
+	joining map[group.ID][]*fedHome
 }
 
-type feedPage struct {
-	changes []*kestrelv1.Change
-	upTo    uint64
-	at      time.Time
-	claim   *budget.Claim
+// sharedStream lets several goroutines send.
+type sharedStream struct {
+	grpc.ServerStream
+	mu sync.Mutex
 }
 
-// joinFeed returns a feed that covers a prefix. If that is new, it starts after the given revision.
-func (g *Server) joinFeed(home, prefix string, after uint64) *feed {
-	g.watches.mu.Lock()
-	defer g.watches.mu.Unlock()
-	feeds := g.watches.feeds[home]
-	if feeds == nil {
-		feeds = map[string]*feed{}
-		g.watches.feeds[home] = feeds
-	}
-	if feeds[prefix] == nil && len(feeds) >= maxNarrowFeeds {
-		prefix = home + "/"
-	}
-	if feeds[prefix] == nil {
-		ctx, stop := context.WithCancel(context.Background())
-		f := &feed{home: home, prefix: prefix, stop: stop, floor: after, head: after, sleepers: map[string]map[*watcher]struct{}{}, lengths: map[int]int{}}
-		feeds[prefix] = f
-		go g.runFeed(ctx, f, after)
-	}
-	feeds[prefix].watchers++
-	return feeds[prefix]
+func (s *sharedStream) SendMsg(message any) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ServerStream.SendMsg(message)
 }
 
-func (g *Server) leaveFeed(f *feed) {
-	g.watches.mu.Lock()
-	defer g.watches.mu.Unlock()
-	if f.watchers--; f.watchers == 0 {
-		g.watches.unlist(f)
-		f.stop()
+// Feed implements kestrelv1.OwnershipServer.
+func (g *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership_FeedServer) error {
+	ctx, end := context.WithCancelCause(stream.Context())
+	who := newCaller(ctx, "")
+	f := &feed{
+		server: g, who: who, reader: g.readerOf(ctx, who), stream: &sharedStream{ServerStream: stream}, id: rand.Text(), end: end,
+		caughtUp: newSignal(), homes: map[string]bool{}, behind: map[string]error{}, joining: map[group.ID][]*fedHome{},
 	}
+	defer context.AfterFunc(g.leaving, func() { end(failf(kestrelv1.Failure_REFUSED, "this node is stopping; resume the feed on another")) })()
+	end(f.run(ctx, request))
+	f.running.Wait()
+	return asFailure(context.Cause(ctx))
 }
 
-func (w *watches) unlist(f *feed) {
-	if feeds := w.feeds[f.home]; feeds[f.prefix] == f {
-		if delete(feeds, f.prefix); len(feeds) == 0 {
-			delete(w.feeds, f.home)
-		}
+func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) error {
+	homes, err := f.open(ctx, request)
+	if err != nil {
+		return err
 	}
-}
-
-// runFeed asks the cell until that fails, and keeps the feed's pages until its last watcher has left.
-func (g *Server) runFeed(ctx context.Context, f *feed, after uint64) {
-	err := g.fill(ctx, f, after)
-	g.watches.mu.Lock()
-	g.watches.unlist(f)
-	g.watches.mu.Unlock()
-	f.fail(err)
-	<-ctx.Done()
-	for page := range f.pages.IterPopFront() {
-		page.claim.Release()
+	place := f.server.watches.calls.Try(budget.Ask{Path: []string{"feeds", f.who.name, f.id}, Least: int64(2*callBytes + len(homes)*fedHomeBytes)})
+	if place == nil {
+		return failf(kestrelv1.Failure_REFUSED, "this client has as many feeds as its share of the node's memory allows")
 	}
-}
-
-func (g *Server) fill(ctx context.Context, f *feed, after uint64) error {
-	for tree, least := g.watches.waiting, leastAnswerBytes; ; {
-		cell, _ := g.config.Caller.Table().Home(f.home)
-		claim, err := tree.Take(ctx, budget.Ask{Path: []string{cell.String(), f.prefix}, Least: int64(least), Most: mostAnswerBytes})
-		if err != nil {
+	defer place.Release()
+	f.start(ctx, homes)
+	for tick := time.Tick(statusPeriod); ; {
+		if err := f.report(); err != nil {
 			return err
 		}
-		answer, err := g.events(ctx, f.home, f.prefix, after, int(claim.Bytes()), watchWait)
-		if err == nil {
-			f.add(answer.Answer, g.watches.kept)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-f.caughtUp:
+		case <-tick:
 		}
-		if claim.Release(); err != nil {
+		if homes, err = f.admit(f.newRootHomes(), &kestrelv1.FeedRequest{}); err != nil {
 			return err
 		}
-		if after, tree, least = answer.Position, g.watches.waiting, leastAnswerBytes; answer.More {
-			tree, least = g.watches.fetching, max(int(answer.NeedsBytes), leastPageBytes)
-		}
+		f.start(ctx, homes)
 	}
 }
 
-// events reads the next changes from the nearest replica, which waits for a while if there are none.
-func (g *Server) events(ctx context.Context, home, prefix string, after uint64, maxBytes int, wait time.Duration) (found, error) {
-	query := &wire.Query{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: prefix, After: after}}, MaxBytes: uint32(maxBytes)}
+// open checks a request, and returns the homes that it covers now.
+func (f *feed) open(ctx context.Context, request *kestrelv1.FeedRequest) (_ []*fedHome, err error) {
+	if f.prefix, err = limits.CanonicalPrefix(request.Prefix); err != nil {
+		return nil, checkInput(err)
+	}
+	first := limits.FirstHome(f.prefix)
+	names, _ := limits.Opens(f.prefix, first)
+	if err := f.who.MayReadKey(cmp.Or(first, "*") + "/" + names); err != nil {
+		return nil, err
+	}
 	ctx, cancel := bound(ctx)
 	defer cancel()
-	answer, err := g.query(ctx, home, route.CellQuery{Query: query, Stale: true, Wait: wait})
+	if f.mark, err = f.server.incarnation(ctx); err != nil {
+		return nil, err
+	}
+	for home := range request.Cursor {
+		if !f.covers(home) {
+			return nil, invalidf("the cursor has home %q, which is not under the prefix", home)
+		}
+	}
+	homes, err := f.existing(ctx, first)
 	if err != nil {
-		return found{}, err
+		return nil, err
 	}
-	if answer.Code == wire.Code_COMPACTED {
-		answer.Answer = cmp.Or(g.eventsElsewhere(ctx, answer.cell, query), answer.Answer)
-	}
-	return answer, codeError(answer.Code, answer.Detail, prefix)
+	return f.admit(slices.AppendSeq(homes, maps.Keys(request.Cursor)), request)
 }
 
-// eventsElsewhere asks each voter in turn, and returns nil if none has the changes. One that has just started, or
-// copied a snapshot, has fewer than the others.
-func (g *Server) eventsElsewhere(ctx context.Context, cell group.ID, query *wire.Query) *wire.Answer {
-	voters, _ := g.config.Caller.Table().Voters(cell)
-	for _, site := range voters {
-		request := route.CellQuery{Query: query, Stale: true}.Request(cell)
-		request.Site = site
-		ctx, cancel := context.WithTimeout(ctx, voterPatience)
-		response, err := g.config.Caller.Call(ctx, request)
-		if cancel(); err != nil {
+// existing lists the homes that the prefix names. One that it names outright fails the feed if it is unknown.
+func (f *feed) existing(ctx context.Context, first string) (homes []string, _ error) {
+	if first == "" {
+		table := f.server.config.Caller.Table()
+		if err := table.Resolver().ResolveHomes(ctx, ""); err != nil {
+			return nil, err
+		}
+		for _, some := range table.Homes(f.covers) {
+			homes = append(homes, some...)
+		}
+		return append(homes, f.newRootHomes()...), nil
+	}
+	if strings.Contains(f.prefix, "/") {
+		return []string{first}, nil
+	}
+	for number := range uint32(limits.SpaceHomes) {
+		homes = append(homes, limits.SpaceHome(strings.TrimSuffix(f.prefix, limits.SpaceSeparator), number))
+	}
+	return homes, nil
+}
+
+func (f *feed) covers(home string) bool {
+	_, opened := limits.Opens(f.prefix, home)
+	return opened
+}
+
+func (f *feed) newRootHomes() (names []string) {
+	if f.server.config.RootHomes == nil || !strings.HasPrefix(f.prefix, limits.AnyHome) {
+		return nil
+	}
+	for all := f.server.config.RootHomes(); f.rootHomes < len(all); f.rootHomes++ {
+		names = append(names, all[f.rootHomes].Name)
+	}
+	return names
+}
+
+// admit returns those of some homes that are new to the feed, each at the position that a request gives it.
+func (f *feed) admit(names []string, request *kestrelv1.FeedRequest) (homes []*fedHome, _ error) {
+	for _, name := range names {
+		if f.homes[name] {
 			continue
 		}
-		if answer, err := response.Answer(); err == nil && answer.Code == wire.Code_OK && (answer.Position > query.GetWatch().After || answer.More) {
-			return answer
+		h, err := f.newHome(name, request.Cursor[name], request.FromNow)
+		if err != nil {
+			return nil, err
 		}
+		f.homes[name] = true
+		homes = append(homes, h)
 	}
-	return nil
+	return homes, nil
 }
 
-func publicChanges(events []*wire.Event) []*kestrelv1.Change {
-	changes := make([]*kestrelv1.Change, len(events))
-	for i, event := range events {
-		changes[i] = &kestrelv1.Change{Kind: kestrelv1.Change_Kind(event.Kind), Revision: event.Revision, Record: publicRecord(event.Record)}
+// start has homes catch up by themselves.
+func (f *feed) start(ctx context.Context, homes []*fedHome) {
+	for _, h := range homes {
+		f.setBehind(h, nil)
+		f.running.Go(func() { h.catchUp(ctx) })
 	}
-	return changes
 }
 
-// add takes the cell's next answer, and wakes the watchers that it concerns.
-func (f *feed) add(answer *wire.Answer, kept *budget.Tree) {
-	page := feedPage{changes: publicChanges(answer.Events), upTo: answer.Position, at: time.Now()}
+func (f *feed) setBehind(h *fedHome, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for f.pages.Len() > 0 && page.at.Sub(f.pages.Front().at) > feedKeepsFor {
-		f.dropOldest()
-	}
-	for _, change := range page.changes {
-		for length := range f.lengths {
-			key := change.Record.Key
-			f.wake(key[:min(length, len(key))])
+	f.behind[h.name] = err
+}
+
+// report sends a status. It fails if the node can read none of the homes, since another node may.
+func (f *feed) report() error {
+	status := &kestrelv1.FeedBatch{Kind: kestrelv1.FeedBatch_STATUS}
+	var obstacle error
+	f.mu.Lock()
+	status.Behind = uint32(len(f.behind))
+	for home, err := range f.behind {
+		if err != nil {
+			status.Unreachable, obstacle = append(status.Unreachable, home), err
 		}
 	}
-	if f.head = page.upTo; len(page.changes) == 0 {
+	f.mu.Unlock()
+	stuck := obstacle != nil && len(status.Unreachable) == len(f.homes)
+	slices.Sort(status.Unreachable)
+	status.Unreachable = status.Unreachable[:min(len(status.Unreachable), namedUnreachable)]
+	if err := f.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{status}}); err != nil || !stuck {
+		return err
+	}
+	return failf(kestrelv1.Failure_REFUSED, "this node can read none of the feed's homes: %v", obstacle)
+}
+
+// read gives each kind of the feed's reads its own share of a cell's memory, so that new changes do not wait behind old ones.
+func (f *feed) read(kind, home string) *read {
+	r := f.server.newRead(f.server.watches.shares, f.reader, kind+" "+f.id, home)
+	r.unpaced = true
+	return r
+}
+
+// send returns once the batches have left the node, and gives their memory back.
+func (f *feed) send(r *read, claim *budget.Claim, batches []*kestrelv1.FeedBatch) {
+	defer claim.Release()
+	if len(batches) == 0 {
 		return
 	}
-	ask := budget.Ask{Path: []string{f.home, f.prefix}, Least: int64(answer.SizeVT() + changeBytes*len(page.changes))}
-	for page.claim = kept.Try(ask); page.claim == nil && f.pages.Len() > 0; page.claim = kept.Try(ask) {
-		f.dropOldest()
-	}
-	if page.claim == nil {
-		f.floor = f.head
-	} else {
-		f.pages.PushBack(page)
-	}
-}
-
-func (f *feed) dropOldest() {
-	page := f.pages.PopFront()
-	f.floor = page.upTo
-	page.claim.Release()
-}
-
-func (f *feed) fail(err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.err = err
-	for prefix := range f.sleepers {
-		f.wake(prefix)
-	}
-}
-
-func (f *feed) wake(prefix string) {
-	for w := range f.sleepers[prefix] {
-		f.unsleep(w)
-		w.wake.notify()
-	}
-}
-
-// unsleep moves a watcher up to the head, since nothing that came while it slept was for it.
-func (f *feed) unsleep(w *watcher) {
-	w.after = max(w.after, f.head)
-	if delete(f.sleepers[w.prefix], w); len(f.sleepers[w.prefix]) > 0 {
-		return
-	}
-	delete(f.sleepers, w.prefix)
-	if f.lengths[len(w.prefix)]--; f.lengths[len(w.prefix)] == 0 {
-		delete(f.lengths, len(w.prefix))
-	}
-}
-
-// rouse ends a watcher's sleep, unless the feed has.
-func (f *feed) rouse(w *watcher) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if _, asleep := f.sleepers[w.prefix][w]; asleep {
-		f.unsleep(w)
-	}
-}
-
-type feedState int
-
-const (
-	feedHasNews feedState = iota
-	// feedIsAhead says that the feed no longer has, or never had, the watcher's next changes.
-	feedIsAhead
-	// feedIsQuiet says that the watcher is now asleep, and must be roused before it looks again.
-	feedIsQuiet
-	feedHasFailed
-)
-
-// look says what the feed has for a watcher, and with news how large the first change is.
-func (f *feed) look(w *watcher) (state feedState, firstBytes int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if w.after < f.floor {
-		return feedIsAhead, 0
-	}
-	for change := range f.after(w) {
-		w.after = change.Revision - 1
-		return feedHasNews, change.SizeVT()
-	}
-	if w.after = max(w.after, f.head); f.err != nil {
-		return feedHasFailed, 0
-	}
-	if f.sleepers[w.prefix] == nil {
-		f.sleepers[w.prefix] = map[*watcher]struct{}{}
-		f.lengths[len(w.prefix)]++
-	}
-	f.sleepers[w.prefix][w] = struct{}{}
-	return feedIsQuiet, 0
-}
-
-// changes returns a watcher's next changes, as far as they fit. It has none if the feed has moved on.
-func (f *feed) changes(w *watcher, room int) *kestrelv1.WatchResponse {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if w.after < f.floor {
-		return &kestrelv1.WatchResponse{Revision: w.after}
-	}
-	response := &kestrelv1.WatchResponse{Revision: max(w.after, f.head)}
-	for change := range f.after(w) {
-		if room -= change.SizeVT(); room < 0 {
-			response.Revision = change.Revision - 1
-			break
-		}
-		response.Changes = append(response.Changes, change)
-	}
-	return response
-}
-
-// after yields the changes that a watcher has yet to get.
-func (f *feed) after(w *watcher) iter.Seq[*kestrelv1.Change] {
-	return func(yield func(*kestrelv1.Change) bool) {
-		for i := sort.Search(f.pages.Len(), func(i int) bool { return f.pages.At(i).upTo > w.after }); i < f.pages.Len(); i++ {
-			for _, change := range f.pages.At(i).changes {
-				if change.Revision > w.after && strings.HasPrefix(change.Record.Key, w.prefix) && !yield(change) {
-					return
-				}
-			}
-		}
+	if err := r.send(f.stream, &kestrelv1.FeedResponse{Batches: batches}, claim); err != nil {
+		f.end(err)
 	}
 }

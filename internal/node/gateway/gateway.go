@@ -68,6 +68,8 @@ type Config struct {
 	Codec *Codec
 	// Incarnation, if set, tells the cluster from any that it replaces. It never changes once it is known.
 	Incarnation func() (mark uint32, known bool)
+	// RootHomes, if set, returns the homes of the root's map, to which a new one is appended.
+	RootHomes func() []*wire.HomeEntry
 	// ReadBytes and WatchBytes, if set, replace those shares of the node's memory.
 	ReadBytes, WatchBytes int64
 }
@@ -86,9 +88,10 @@ type Server struct {
 	leave   context.CancelFunc
 	// busy counts the operations and renewal streams that a stopping node waits for.
 	busy atomic.Int64
-	// reads is the memory of gets and lists, and watches that of watches and their feeds.
+	// reads is the memory of gets and lists, and watches that of watches and their taps.
 	reads     shares
 	watches   *watches
+	keepers   keepers
 	distances distances
 	company   company
 	scouts    scouts
@@ -122,6 +125,7 @@ func New(config Config) *Server {
 	g.leaving, g.leave = context.WithCancel(context.Background())
 	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
 	g.surveyor = newSurveyor(config)
+	config.Network.Handle(transport.KindHistoryReply, g.keepers.receive)
 	config.Network.Handle(transport.KindStandby, g.handleMessage)
 	return g
 }

@@ -39,7 +39,7 @@ type Codec struct {
 // Marshal implements encoding.CodecV2.
 func (c *Codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message.(type) {
-	case *kestrelv1.GetResponse, *kestrelv1.ListResponse, *kestrelv1.WatchResponse, *kestrelv1.SearchPage:
+	case *kestrelv1.GetResponse, *kestrelv1.ListResponse, *kestrelv1.WatchResponse, *kestrelv1.FeedResponse, *kestrelv1.SearchPage:
 		if sent, awaited := c.awaited.LoadAndDelete(message); awaited {
 			return marshalAwaited(message.(readAnswer), sent.(func()))
 		}

@@ -8,12 +8,15 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/wire"
 )
 
 const (
 	// A watcher's message holds about this much at most, so that one which is behind takes turns
 	// with the others on its connection.
 	watchMessageBytes = 64 << 10
+	// followPatience is how long a home's first watch waits for it to start keeping its history.
+	followPatience = 2 * time.Second
 	// lagWait is how long a replica that lags may take to reach a watcher that is catching up.
 	lagWait = 50 * time.Millisecond
 )
@@ -23,7 +26,7 @@ type watcher struct {
 	*read
 	stream       kestrelv1.Ownership_WatchServer
 	home, prefix string
-	// after is the revision up to which the client has been sent every change. The feed moves it on
+	// after is the revision up to which the client has been sent every change. The tap moves it on
 	// while the watcher sleeps.
 	after uint64
 	wake  signal
@@ -75,6 +78,12 @@ func (w *watcher) run(ctx context.Context, request *kestrelv1.WatchRequest) erro
 		return err
 	}
 	from := now.Position
+	// A cell that takes no writes can still be watched, from what it has in memory.
+	brief, cancel := context.WithTimeout(ctx, followPatience)
+	if kept, err := w.server.follow(brief, w.home, now); err == nil {
+		from = kept
+	}
+	cancel()
 	if w.after = from; after != nil {
 		if w.after = *after; w.after > from {
 			return invalidf("home %q has reached only revision %d, not %d", w.home, from, w.after)
@@ -85,28 +94,28 @@ func (w *watcher) run(ctx context.Context, request *kestrelv1.WatchRequest) erro
 		return err
 	}
 	for {
-		f := w.server.joinFeed(w.home, w.prefix, from)
+		f := w.server.joinTap(w.home, w.prefix, from)
 		err := w.follow(ctx, f)
-		if w.server.leaveFeed(f); err != nil {
+		if w.server.leaveTap(f); err != nil {
 			return err
 		}
 		from = w.after
 	}
 }
 
-// follow sends changes until the watch fails. It returns nil if the feed has failed at a revision
-// that this watcher is past, so that another feed may serve it.
-func (w *watcher) follow(ctx context.Context, f *feed) error {
+// follow sends changes until the watch fails. It returns nil if the tap has failed at a revision
+// that this watcher is past, so that another tap may serve it.
+func (w *watcher) follow(ctx context.Context, f *tap) error {
 	for {
 		var err error
 		switch state, pending := f.look(w); state {
-		case feedHasNews:
+		case tapHasNews:
 			err = w.deliver(ctx, f, pending)
-		case feedIsAhead:
+		case tapIsAhead:
 			err = w.catchUp(ctx)
-		case feedIsQuiet:
+		case tapIsQuiet:
 			err = w.sleep(ctx, f)
-		case feedHasFailed:
+		case tapHasFailed:
 			if w.after > f.head && asFailure(f.err).detail.Reason == kestrelv1.Failure_COMPACTED {
 				return nil
 			}
@@ -118,9 +127,9 @@ func (w *watcher) follow(ctx context.Context, f *feed) error {
 	}
 }
 
-// deliver sends changes from the feed. It picks them only once it has room: a watcher that waits
-// must not keep alive what the feed drops meanwhile.
-func (w *watcher) deliver(ctx context.Context, f *feed, firstBytes int) error {
+// deliver sends changes from the tap. It picks them only once it has room: a watcher that waits
+// must not keep alive what the tap drops meanwhile.
+func (w *watcher) deliver(ctx context.Context, f *tap, firstBytes int) error {
 	w.pace(ctx, messagePace)
 	claim, err := w.shares.answers.Take(ctx, budget.Ask{Path: w.path, Least: w.cost(firstBytes), Most: w.cost(watchMessageBytes)})
 	if err != nil {
@@ -130,11 +139,11 @@ func (w *watcher) deliver(ctx context.Context, f *feed, firstBytes int) error {
 	return w.tell(f.changes(w, w.room(claim)), claim)
 }
 
-// catchUp reads a page for a watcher that is behind its feed.
+// catchUp reads a page for a watcher that is behind its tap.
 func (w *watcher) catchUp(ctx context.Context) error {
 	var answer found
 	claim, err := w.within(ctx, leastAnswerBytes, func(maxBytes int) (needs int, err error) {
-		answer, err = w.server.events(ctx, w.home, w.prefix, w.after, maxBytes, lagWait)
+		answer, err = w.server.events(ctx, w.home, &wire.WatchQuery{Prefix: w.prefix, After: w.after}, maxBytes, lagWait)
 		return int(answer.GetNeedsBytes()), err
 	})
 	if err != nil {
@@ -146,7 +155,7 @@ func (w *watcher) catchUp(ctx context.Context) error {
 
 // sleep waits for news. Changes outside the prefix move the revision on too, but are worth a message
 // only now and then, so that a watch that resumes is not too far behind.
-func (w *watcher) sleep(ctx context.Context, f *feed) error {
+func (w *watcher) sleep(ctx context.Context, f *tap) error {
 	select {
 	case <-w.wake:
 	case <-time.After(watchWait):

@@ -1,16 +1,11 @@
 package host
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/kestrel/internal/core/cell"
 	"example.com/kestrel/internal/wire"
 )
-
-// scrapePatience is how long a scrape waits for a replica's loop before it leaves that cell out.
-const scrapePatience = time.Second
 
 func (r *runner) adoptQuotas(c *cell.Cell) {
 	if r.host.Quotas != nil && c.AdoptQuotas(r.host.Quotas()) {
@@ -42,15 +37,8 @@ func measureQuotas(h *Host) {
 }
 
 func (r *runner) quotaUse() []*wire.QuotaUse {
-	if !r.id.IsCell() || !r.status.Load().Leading {
+	if !r.status.Load().Leading {
 		return nil
 	}
-	answer := make(chan []*wire.QuotaUse, 1)
-	r.do(func() { answer <- r.core.(*cell.Cell).QuotaUse() })
-	select {
-	case uses := <-answer:
-		return uses
-	case <-time.After(scrapePatience):
-		return nil
-	}
+	return askCell(r, (*cell.Cell).QuotaUse)
 }

@@ -9,7 +9,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 
-from ..client import Answer, Census, Change, Host, Record, Total
+from ..client import Answer, Census, Change, FeedBatch, Host, Record, Total
 from ..clock import now
 from ..errors import Invalid, Refused, Unknown
 from .wire import Connection, Message, checked, clock_us
@@ -27,7 +27,12 @@ class Location:
 
 def _record(fields: Message) -> Record:
     value = b64decode(fields["value"])
-    return Record(fields["key"], value, fields["version"], fields["owner"], fields["fence"], fields["queue"])
+    rest = (fields[name] for name in ("version", "owner", "fence", "queue", "bundle", "pool"))
+    return Record(fields["key"], value, *rest)
+
+
+def _change(fields: Message) -> Change:
+    return Change(fields["kind"].upper(), fields["revision"], _record(fields["record"]))
 
 
 def host_of(fields: Message) -> Host:
@@ -73,7 +78,26 @@ class Client:
         """
         items = (answer["item"] for answer in self._answers("watch", prefix=prefix, after=after))
         next(items)
-        return (Change(item["kind"].upper(), item["revision"], _record(item["record"])) for item in items)
+        return (_change(item) for item in items)
+
+    def feed(
+        self, prefix: str, cursor: Mapping[str, str] | None = None, *, from_now: bool = False
+    ) -> Iterator[FeedBatch]:
+        """Yield a snapshot of the records under a prefix, in any homes, and then every change to them.
+
+        Homes that are in the cursor resume there, or raise Compacted if that is too late. With from_now, the
+        others have an empty snapshot. If the sidecar stops it raises Refused: feed again from the cursor.
+        """
+        for answer in self._answers("feed", prefix=prefix, cursor=dict(cursor or {}), from_now=from_now):
+            item = answer["item"]
+            yield FeedBatch(
+                item["kind"].upper(),
+                item["home"],
+                item["position"],
+                list(map(_change, item["changes"])),
+                item["behind"],
+                item["unreachable"],
+            )
 
     def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
         """Save a value under a fence, and return the record's new version."""
@@ -138,7 +162,7 @@ class Client:
         with closing(Connection(self.socket)) as connection:
             request = {"call": call, "age_ms": math.ceil((now() - made) * 1000), **fields}
             answer = connection.ask(request, Unknown if call in _WRITES else Refused)
-            if call == "watch":
+            if call in {"watch", "feed"}:
                 connection.socket.settimeout(None)
             while "item" in answer:
                 yield answer

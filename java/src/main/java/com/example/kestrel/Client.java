@@ -5,6 +5,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The sidecar at a socket. Each call has a connection of its own, so there is nothing to close. */
@@ -71,6 +72,27 @@ public final class Client {
         JsonObject started = connection.ask(request, Reason.REFUSED);
         connection.waitWithoutLimit();
         return items(connection, started, Change.class).skip(1);
+    }
+
+    /**
+     * Returns a snapshot of the records under a prefix, in any homes, and then every change to them. Homes that are
+     * in the cursor resume there, or fail with {@code COMPACTED} if that is too late. If the sidecar stops, it
+     * fails with {@code REFUSED}: feed again from the cursor. Close the stream.
+     */
+    public Stream<FeedBatch> feed(String prefix, Map<String, String> cursor) {
+        return feed(new Request("feed").with("prefix", prefix).with("cursor", cursor));
+    }
+
+    private Stream<FeedBatch> feed(Request request) {
+        var connection = new Connection(socket);
+        JsonObject first = connection.ask(request, Reason.REFUSED);
+        connection.waitWithoutLimit();
+        return items(connection, first, FeedBatch.class);
+    }
+
+    /** Is like {@link #feed(String, Map)}, but the homes that exist now have an empty snapshot. */
+    public Stream<FeedBatch> feedFromNow(String prefix) {
+        return feed(new Request("feed").with("prefix", prefix).with("from_now", true));
     }
 
     /** Saves a value under a fence, for a caller with the owner's identity, and returns the new version. */

@@ -24,7 +24,7 @@ public final class KestrelException extends RuntimeException {
         DENIED,
         /** A new record, or a larger value, would pass an operator's quota. */
         OVER_QUOTA,
-        /** A watch starts before the oldest change that the cell has kept. */
+        /** A watch or a feed starts before the oldest change that is kept. */
         COMPACTED,
         /** Any other refusal, such as overload, a cell without a majority, or no sidecar. */
         REFUSED

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,23 @@ final class ControllerTest {
             assertArrayEquals(VALUE, first.entry().value());
         }
         assertEquals(3, client.locate(key).voters().size());
+    }
+
+    @Test
+    void aFeedResumesFromItsCursor() {
+        Lease lease = open(controller("a")).create(key, VALUE);
+        var cursor = new HashMap<String, String>();
+        try (var feed = client.feed(key, cursor)) {
+            FeedBatch synced = feed.filter(batch -> batch.kind() == FeedBatch.Kind.SYNCED).findFirst().orElseThrow();
+            assertArrayEquals(VALUE, synced.changes().get(0).entry().value());
+            synced.advance(cursor);
+        }
+        lease.put(VALUE);
+        try (var feed = client.feed(key, cursor)) {
+            FeedBatch next = feed.filter(batch -> !batch.changes().isEmpty()).findFirst().orElseThrow();
+            assertEquals(FeedBatch.Kind.CHANGES, next.kind());
+            assertEquals(2, next.changes().get(0).entry().version());
+        }
     }
 
     @Test

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+// feedPeriod is how often a feed that keeps up asks each cell. A query for each write would cost about as much as the write.
+const feedPeriod = 200 * time.Millisecond
+
+// join adds a home that has caught up to its cell's query.
+func (f *feed) join(ctx context.Context, cell group.ID, h *fedHome) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	others, asking := f.joining[cell]
+	f.joining[cell] = append(others, h)
+	if !asking {
+		f.running.Go(func() { f.keepUp(ctx, cell) })
+	}
+	delete(f.behind, h.name)
+	if len(f.behind) == 0 {
+		f.caughtUp.notify()
+	}
+}
+
+// withJoining adds the homes that have joined a cell's query. If there are none at all, that query is over.
+func (f *feed) withJoining(cell group.ID, homes []*fedHome) []*fedHome {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	homes = append(homes, f.joining[cell]...)
+	f.joining[cell] = nil
+	if len(homes) == 0 {
+		delete(f.joining, cell)
+	}
+	return homes
+}
+
+func (f *feed) keepUp(ctx context.Context, cell group.ID) {
+	for homes := f.withJoining(cell, nil); len(homes) > 0 && ctx.Err() == nil; homes = f.withJoining(cell, homes) {
+		next := time.Now().Add(feedPeriod)
+		var more bool
+		if homes, more = f.poll(ctx, cell, homes); !more {
+			sleep.For(ctx, time.Until(next))
+		}
+	}
+}
+
+// poll sends one page of a cell's latest changes. It returns the homes that are left, those that the page did not
+// reach first. The others have moved, or fallen behind the replica's memory, and catch up by themselves.
+func (f *feed) poll(ctx context.Context, cell group.ID, homes []*fedHome) (left []*fedHome, more bool) {
+	r := f.read("latest", homes[0].name)
+	var answer *wire.Answer
+	claim, err := r.within(ctx, budget.SmallBytes/jsonWeight, func(maxBytes int) (needs int, err error) {
+		answer, err = f.ask(ctx, cell, homes, maxBytes)
+		return int(answer.GetNeedsBytes()), err
+	})
+	if err != nil {
+		f.start(ctx, homes)
+		return nil, false
+	}
+	var batches []*kestrelv1.FeedBatch
+	var strays []*fedHome
+	left = slices.Clone(homes[len(answer.Parts):])
+	for i, part := range answer.Parts {
+		if part.Code != wire.Code_OK {
+			strays = append(strays, homes[i])
+			continue
+		}
+		batches = append(batches, homes[i].takeEvents(part)...)
+		left = append(left, homes[i])
+	}
+	f.start(ctx, strays)
+	f.send(r, claim, batches)
+	return left, answer.More
+}
+
+// ask lets the replica wait, since one that is cut off or behind then sends the query elsewhere.
+func (f *feed) ask(ctx context.Context, cell group.ID, homes []*fedHome, maxBytes int) (*wire.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, feedPatience)
+	defer cancel()
+	all := &wire.FeedQuery{}
+	for _, h := range homes {
+		all.Homes = append(all.Homes, h.query())
+	}
+	query := &wire.Query{Kind: &wire.Query_Feed{Feed: all}, MaxBytes: uint32(maxBytes)}
+	return f.server.config.Caller.QueryCell(ctx, cell, route.CellQuery{Query: query, Stale: true, Wait: feedPeriod})
+}

@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A cell has feedPatience to show that it serves. A home that cannot be read is tried again after feedRetry.
+	feedPatience = 5 * time.Second
+	feedRetry    = 500 * time.Millisecond
+	// progressPeriod is how often a consumer is told of changes outside its prefix.
+	progressPeriod = 3 * time.Second
+)
+
+// fedHome is one home of a feed. One goroutine at a time has it.
+type fedHome struct {
+	feed *feed
+	// keys is what the home's keys under the feed's prefix begin with.
+	name, keys string
+	fromNow    bool
+	// least is the smallest page worth asking for.
+	least int
+	// at is how far the consumer has been sent every change. told is the last revision that it was given.
+	at     *wire.FeedPosition
+	told   uint64
+	toldAt time.Time
+}
+
+func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
+	names, _ := limits.Opens(f.prefix, name)
+	h := &fedHome{feed: f, name: name, keys: name + "/" + names, least: leastAnswerBytes, at: &wire.FeedPosition{}}
+	if err := f.who.MayReadKey(h.keys); err != nil {
+		return nil, err
+	}
+	if position == "" {
+		h.at.Incarnation, h.at.InSnapshot, h.fromNow = uint32(f.mark), true, fromNow
+		return h, nil
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(position)
+	if err != nil || h.at.UnmarshalVT(encoded) != nil || h.position() != position {
+		return nil, invalidf("the cursor's position for home %q is damaged, or is of another home or prefix", name)
+	}
+	if incarnation(h.at.Incarnation) != f.mark {
+		return nil, failf(kestrelv1.Failure_COMPACTED, "the cursor is of another cluster, or of one that this one has replaced")
+	}
+	h.told = h.at.Revision
+	return h, nil
+}
+
+// position encodes where the home is. Its checksum covers all of that, and the keys that it is about.
+func (h *fedHome) position() string {
+	h.at.Checksum = 0
+	h.at.Checksum = crc32.ChecksumIEEE(append(wire.Encode(h.at), h.keys...))
+	return base64.RawURLEncoding.EncodeToString(wire.Encode(h.at))
+}
+
+// batch makes one that takes the consumer to the home's position.
+func (h *fedHome) batch(kind kestrelv1.FeedBatch_Kind, changes []*kestrelv1.Change) *kestrelv1.FeedBatch {
+	h.told = h.at.Revision
+	return &kestrelv1.FeedBatch{Kind: kind, Home: h.name, Position: h.position(), Changes: changes}
+}
+
+// catchUp sends the home's snapshot and past, and then passes the home to its cell's query. A cell that is down holds up only its own homes.
+func (h *fedHome) catchUp(ctx context.Context) {
+	for {
+		cell, err := h.tryCatchUp(ctx)
+		if err == nil {
+			h.feed.join(ctx, cell, h)
+			return
+		}
+		if reason := asFailure(err).detail.Reason; reason != kestrelv1.Failure_REFUSED && reason != kestrelv1.Failure_UNKNOWN {
+			h.feed.end(err)
+			return
+		}
+		h.feed.setBehind(h, err)
+		if !sleep.For(ctx, feedRetry) {
+			return
+		}
+	}
+}
+
+func (h *fedHome) tryCatchUp(ctx context.Context) (group.ID, error) {
+	present, err := h.begin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for ctx.Err() == nil {
+		answer, err := h.step(ctx)
+		if err != nil {
+			return 0, err
+		}
+		h.feed.setBehind(h, nil)
+		if !h.at.InSnapshot && !answer.More && h.at.Revision >= present {
+			return answer.cell, nil
+		}
+	}
+	return 0, ctx.Err()
+}
+
+// begin makes sure that the home keeps its history, and returns its present revision.
+func (h *fedHome) begin(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, feedPatience)
+	defer cancel()
+	now, err := h.feed.server.position(ctx, h.name)
+	if err != nil {
+		return 0, err
+	}
+	if reached := max(h.at.Revision, h.at.ListedAt); reached > now.Position {
+		return 0, failf(kestrelv1.Failure_COMPACTED, "home %q has reached only revision %d, and the cursor is at %d", h.name, now.Position, reached)
+	}
+	present, err := h.feed.server.follow(ctx, h.name, now)
+	if err != nil || !h.fromNow {
+		return present, err
+	}
+	h.fromNow, h.at.InSnapshot, h.at.Revision = false, false, present
+	return present, h.feed.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{h.batch(kestrelv1.FeedBatch_SYNCED, nil)}})
+}
+
+// step sends one page of records or of changes.
+//
+// A snapshot's pages are read at different moments. Say the keys up to m were read at revision 10, and those up to t at 14. Then
+// the changes 11 to 14 follow, but only of the keys up to m. The consumer now has all up to t as of 14, and the next page is read.
+func (h *fedHome) step(ctx context.Context) (answer found, _ error) {
+	ask, take := h.askEvents, h.takeEvents
+	if h.at.InSnapshot && h.at.Revision < h.at.ListedAt {
+		take = h.takeCorrections
+	} else if h.at.InSnapshot {
+		ask, take = h.askRecords, h.takeRecords
+	}
+	r := h.feed.read("past", h.name)
+	claim, err := r.within(ctx, h.least, func(maxBytes int) (needs int, err error) {
+		answer, err = ask(ctx, maxBytes)
+		return int(answer.GetNeedsBytes()), err
+	})
+	if err != nil {
+		return found{}, err
+	}
+	h.least = leastAnswerBytes
+	if answer.More {
+		h.least = leastPageBytes
+	}
+	h.feed.send(r, claim, take(answer.Answer))
+	return answer, nil
+}
+
+func (h *fedHome) query() *wire.WatchQuery {
+	return &wire.WatchQuery{Prefix: h.keys, After: h.at.Revision, Whole: true}
+}
+
+func (h *fedHome) askEvents(ctx context.Context, maxBytes int) (found, error) {
+	return h.feed.server.events(ctx, h.name, h.query(), maxBytes, lagWait)
+}
+
+func (h *fedHome) askRecords(ctx context.Context, maxBytes int) (found, error) {
+	query := listQuery(&wire.ListQuery{Prefix: h.keys, After: h.at.Settled, Values: true})
+	query.MaxBytes = uint32(maxBytes)
+	return h.feed.server.listHome(ctx, h.name, query, nil)
+}
+
+func (h *fedHome) takeRecords(answer *wire.Answer) []*kestrelv1.FeedBatch {
+	var changes []*kestrelv1.Change
+	for _, record := range answer.Records {
+		changes = append(changes, &kestrelv1.Change{Kind: kestrelv1.Change_PUT, Revision: answer.Position, Record: publicRecord(record)})
+	}
+	h.at.Listed, h.at.ListedAll, h.at.ListedAt = strings.Clone(answer.Next), !answer.More, answer.Position
+	if h.at.Settled == "" {
+		h.at.Revision = answer.Position
+	}
+	return h.snapshotPart(changes)
+}
+
+func (h *fedHome) takeCorrections(answer *wire.Answer) []*kestrelv1.FeedBatch {
+	events := slices.DeleteFunc(answer.Events, func(e *wire.Event) bool { return e.Revision > h.at.ListedAt || e.Record.GetKey() > h.at.Settled })
+	h.at.Revision = min(answer.Position, h.at.ListedAt)
+	return h.snapshotPart(publicChanges(events))
+}
+
+func (h *fedHome) snapshotPart(changes []*kestrelv1.Change) []*kestrelv1.FeedBatch {
+	if at := h.at; at.Revision >= at.ListedAt {
+		h.at = &wire.FeedPosition{Incarnation: at.Incarnation, Revision: at.Revision, InSnapshot: !at.ListedAll, Settled: at.Listed}
+	}
+	kind := kestrelv1.FeedBatch_SYNCED
+	if h.at.InSnapshot {
+		kind = kestrelv1.FeedBatch_SNAPSHOT
+	}
+	return []*kestrelv1.FeedBatch{h.batch(kind, changes)}
+}
+
+func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatch) {
+	changes, start := publicChanges(answer.Events), 0
+	for end := 1; end <= len(changes); end++ {
+		if end == len(changes) || !answer.Events[end].Joined {
+			h.at.Revision = changes[end-1].Revision
+			batches = append(batches, h.batch(kestrelv1.FeedBatch_CHANGES, changes[start:end]))
+			start = end
+		}
+	}
+	h.at.Revision = answer.Position
+	if h.told != h.at.Revision && time.Since(h.toldAt) >= progressPeriod {
+		h.toldAt = time.Now()
+		batches = append(batches, h.batch(kestrelv1.FeedBatch_PROGRESS, nil))
+	}
+	return batches
+}

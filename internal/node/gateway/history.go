@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+// follow has a home keep its history, unless its position says that it does. It returns a revision from which that holds.
+func (g *Server) follow(ctx context.Context, home string, position found) (revision uint64, err error) {
+	if position.Followed {
+		return position.Position, nil
+	}
+	done := make(chan error, 1)
+	op := &route.Operation{Body: &wire.Operation{Kind: &wire.Operation_Follow{Follow: home}}, Home: home}
+	op.Deadline, _ = ctx.Deadline()
+	op.Done = func(_ group.ID, result *wire.Result, err error) {
+		revision = result.GetCount()
+		done <- resultError(result, err, home)
+	}
+	g.config.Caller.Submit(op)
+	err = <-done
+	return revision, err
+}
+
+// events reads the next changes from the nearest replica, which waits for a while if there are none. Those that
+// are no longer in its memory come from whichever site has kept them.
+func (g *Server) events(ctx context.Context, home string, query *wire.WatchQuery, maxBytes int, wait time.Duration) (found, error) {
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	recent := &wire.Query{Kind: &wire.Query_Watch{Watch: query}, MaxBytes: uint32(maxBytes)}
+	answer, err := g.query(ctx, home, route.CellQuery{Query: recent, Stale: true, Wait: wait})
+	if err != nil {
+		return found{}, err
+	}
+	if answer.Code != wire.Code_COMPACTED {
+		return answer, codeError(answer.Code, answer.Detail, query.Prefix)
+	}
+	for {
+		if last, known := g.keepers.latest.Load(home); known {
+			if page := g.readKeeper(ctx, last.(keeper), query, maxBytes); page != nil {
+				page.More = true
+				return found{page, answer.cell}, nil
+			}
+		}
+		next, err := g.findKeeper(ctx, answer.cell, query)
+		if err != nil {
+			g.keepers.latest.Delete(home)
+			return found{}, err
+		}
+		g.keepers.latest.Store(home, next)
+	}
+}

@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// Sites that may have some past changes are asked this often until they say yes or no. They have keeperPatience to answer.
+	keeperPeriod   = 500 * time.Millisecond
+	keeperPatience = 5 * time.Second
+	// maxUnreadReplies is more than one round of a search can bring.
+	maxUnreadReplies = 256
+)
+
+// keeper is a site that votes in a cell, or once did, and so may have its past changes.
+type keeper struct {
+	cell group.ID
+	site string
+}
+
+// keepers is a node's dealings with those.
+type keepers struct {
+	// latest has, by home, the keeper that last had what was sought.
+	latest sync.Map
+	// open has a channel of replies for the ID of each request in progress.
+	open sync.Map
+}
+
+// keeperReply has no answer if the site is busy.
+type keeperReply struct {
+	keeper
+	answer *wire.Answer
+}
+
+func (k *keepers) receive(from string, payload []byte) {
+	reply := &wire.HistoryReply{}
+	if reply.UnmarshalVTUnsafe(payload) != nil {
+		return
+	}
+	if replies, open := k.open.Load(reply.Id); open {
+		select {
+		case replies.(chan keeperReply) <- keeperReply{keeper{group.ID(reply.Cell), from}, reply.Answer}:
+		default:
+		}
+	}
+}
+
+// inquire returns a way to send one query to any keepers, and their replies until ctx ends.
+func (g *Server) inquire(ctx context.Context, query *wire.WatchQuery, maxBytes int) (ask func(keeper), replies chan keeperReply) {
+	id := rand.Uint64()
+	replies = make(chan keeperReply, maxUnreadReplies)
+	g.keepers.open.Store(id, replies)
+	context.AfterFunc(ctx, func() { g.keepers.open.Delete(id) })
+	return func(k keeper) {
+		request := &wire.HistoryRequest{Id: id, Cell: uint64(k.cell), Query: query, MaxBytes: uint32(maxBytes)}
+		g.config.Network.Send(k.site, transport.LaneBulk, transport.KindHistory, wire.Encode(request))
+	}, replies
+}
+
+// readKeeper returns a page of past changes, or nil.
+func (g *Server) readKeeper(ctx context.Context, k keeper, query *wire.WatchQuery, maxBytes int) *wire.Answer {
+	ctx, cancel := context.WithTimeout(ctx, keeperPatience)
+	defer cancel()
+	ask, replies := g.inquire(ctx, query, maxBytes)
+	ask(k)
+	select {
+	case reply := <-replies:
+		if reply.answer.GetCode() == wire.Code_OK {
+			return reply.answer
+		}
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// keeperSearch is what the sites that may have one change have said.
+type keeperSearch struct {
+	server *Server
+	ask    func(keeper)
+	voters map[group.ID][]string
+	// lacking have said no. awaited has, for the others, when they were first asked or last said that they are busy.
+	lacking map[keeper]bool
+	awaited map[keeper]time.Time
+}
+
+// findKeeper returns the first site to say that it has a query's next change. It starts with a cell's voters, and those
+// that lack the change name the home's earlier cell, or their own former voters.
+func (g *Server) findKeeper(ctx context.Context, cell group.ID, query *wire.WatchQuery) (keeper, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ask, replies := g.inquire(ctx, query, 1)
+	s := keeperSearch{g, ask, map[group.ID][]string{}, map[keeper]bool{}, map[keeper]time.Time{}}
+	s.addCell(ctx, cell)
+	for again := time.Tick(keeperPeriod); s.hopeful() || len(replies) > 0; {
+		select {
+		case <-ctx.Done():
+			return keeper{}, unreachablePast(query)
+		case <-again:
+			for k := range s.awaited {
+				ask(k)
+			}
+		case reply := <-replies:
+			if reply.answer != nil && reply.answer.Code == wire.Code_OK {
+				return reply.keeper, nil
+			}
+			s.note(ctx, reply)
+		}
+	}
+	return keeper{}, s.verdict(query)
+}
+
+func (s *keeperSearch) note(ctx context.Context, reply keeperReply) {
+	if reply.answer == nil {
+		s.awaited[reply.keeper] = time.Now()
+		return
+	}
+	s.lacking[reply.keeper] = true
+	delete(s.awaited, reply.keeper)
+	s.add(reply.cell, reply.answer.FormerVoters)
+	s.addCell(ctx, group.ID(reply.answer.EarlierCell))
+}
+
+func (s *keeperSearch) addCell(ctx context.Context, cell group.ID) {
+	table := s.server.config.Caller.Table()
+	if _, added := s.voters[cell]; added || cell == 0 || table.Retired(cell) {
+		return
+	}
+	if known, _ := table.Voters(cell); len(known) == 0 {
+		_ = table.Resolver().ResolveCells(ctx) // A cell without voters counts as one that does not answer.
+	}
+	s.voters[cell], _ = table.Voters(cell)
+	s.add(cell, s.voters[cell])
+}
+
+func (s *keeperSearch) add(cell group.ID, sites []string) {
+	for _, site := range sites {
+		k := keeper{cell, site}
+		if _, inFleet := s.server.config.Topology().Site(site); inFleet && !s.lacking[k] && s.awaited[k].IsZero() {
+			s.awaited[k] = time.Now()
+			s.ask(k)
+		}
+	}
+}
+
+func (s *keeperSearch) hopeful() bool {
+	for _, since := range s.awaited {
+		if time.Since(since) < keeperPatience {
+			return true
+		}
+	}
+	return false
+}
+
+// verdict calls a reader too late only on the word of most voters. Otherwise the fault may well be this node's.
+func (s *keeperSearch) verdict(query *wire.WatchQuery) error {
+	for cell, voters := range s.voters {
+		silent := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return s.lacking[keeper{cell, site}] })
+		if 2*len(silent) >= len(voters) {
+			return unreachablePast(query)
+		}
+	}
+	late := failf(kestrelv1.Failure_COMPACTED, "%s: the changes after revision %d are no longer kept", query.Prefix, query.After)
+	var silent []string
+	for k := range s.awaited {
+		silent = append(silent, k.site)
+	}
+	if len(silent) > 0 {
+		slices.Sort(silent)
+		late.detail.Message += ", unless by these sites, which do not answer: " + strings.Join(slices.Compact(silent), " ")
+	}
+	return late
+}
+
+func unreachablePast(query *wire.WatchQuery) error {
+	return failf(kestrelv1.Failure_REFUSED, "%s: the sites that may have the changes after revision %d are busy or out of reach", query.Prefix, query.After)
+}
