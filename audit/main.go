@@ -62,6 +62,7 @@ func run() error {
 	flag.BoolVar(&options.Whole, "whole", false, "also create records with values, ask for bundles, use a key space and drain to a successor")
 	flag.BoolVar(&options.Quotas, "quotas", false, "add a tenant that presses against its quota, and put the records that fail over above theirs")
 	flag.BoolVar(&options.Feeds, "feeds", false, "add a consumer of the feed that is often away, and others that take snapshots")
+	flag.BoolVar(&options.Backup, "backup", false, "run backup --follow, kill it between rounds, and in the end restore from it")
 	flag.BoolVar(&options.Varied, "varied", false, "give some actors every node's address, and some a TTL of 4 or 10 s")
 	flag.DurationVar(&options.TTL, "ttl", 0, "every actor's TTL, in place of the default or a -varied one")
 	flag.StringVar(&options.Python, "python", "", "the `folder` of the Python client: each region gets a controller that uses it")

@@ -30,7 +30,9 @@ type ReadBackupRequest struct {
 	// Salvage only the homes that the recovery of this cell would take.
 	Cell string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The cells that are given up with it.
-	OtherCells    []string `protobuf:"bytes,3,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
+	OtherCells []string `protobuf:"bytes,3,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
+	// Is only copied to the summary.
+	WithChanges   bool `protobuf:"varint,140,opt,name=with_changes,json=withChanges,proto3" json:"with_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,13 @@ func (x *ReadBackupRequest) GetOtherCells() []string {
 		return x.OtherCells
 	}
 	return nil
+}
+
+func (x *ReadBackupRequest) GetWithChanges() bool {
+	if x != nil {
+		return x.WithChanges
+	}
+	return false
 }
 
 // BackupFrame is one message of a backup's stream, and of its file.
@@ -405,7 +414,9 @@ type BackupSummary struct {
 	// Tells apart the clusters that were founded under one ID, or is zero.
 	Incarnation uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// A cluster that has never had a quota takes these with the restore.
-	Quotas        []*Quota `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Quotas []*Quota `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// The command that wrote the file goes on to save changes beside it, so a restore misses them if they are not there.
+	WithChanges   bool `protobuf:"varint,141,opt,name=with_changes,json=withChanges,proto3" json:"with_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +526,13 @@ func (x *BackupSummary) GetQuotas() []*Quota {
 		return x.Quotas
 	}
 	return nil
+}
+
+func (x *BackupSummary) GetWithChanges() bool {
+	if x != nil {
+		return x.WithChanges
+	}
+	return false
 }
 
 type BackupHome struct {
@@ -1388,12 +1406,13 @@ var File_kestrel_v1_backup_proto protoreflect.FileDescriptor
 const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17kestrel/v1/backup.proto\x12\n" +
-	"kestrel.v1\x1a\x16kestrel/v1/admin.proto\"b\n" +
+	"kestrel.v1\x1a\x16kestrel/v1/admin.proto\"\x86\x01\n" +
 	"\x11ReadBackupRequest\x12\x18\n" +
 	"\asalvage\x18\x01 \x01(\bR\asalvage\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vother_cells\x18\x03 \x03(\tR\n" +
-	"otherCells\"\xc9\x01\n" +
+	"otherCells\x12\"\n" +
+	"\fwith_changes\x18\x8c\x01 \x01(\bR\vwithChanges\"\xc9\x01\n" +
 	"\vBackupFrame\x12,\n" +
 	"\x04page\x18\x01 \x01(\v2\x16.kestrel.v1.BackupPageH\x00R\x04page\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryH\x00R\x06commit\x12\x18\n" +
@@ -1415,7 +1434,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\b \x01(\x04R\x03lot\"\xf3\x02\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\"\x97\x03\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1430,7 +1449,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"withLedger\x12 \n" +
 	"\vincarnation\x18\n" +
 	" \x01(\x06R\vincarnation\x12*\n" +
-	"\x06quotas\x18\x8c\x01 \x03(\v2\x11.kestrel.v1.QuotaR\x06quotas\"\x82\x01\n" +
+	"\x06quotas\x18\x8c\x01 \x03(\v2\x11.kestrel.v1.QuotaR\x06quotas\x12\"\n" +
+	"\fwith_changes\x18\x8d\x01 \x01(\bR\vwithChanges\"\x82\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

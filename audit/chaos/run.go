@@ -59,6 +59,8 @@ type Options struct {
 	Quotas bool
 	// Feeds adds a consumer that is often away, and others that take snapshots.
 	Feeds bool
+	// Backup runs "backup --follow", kills it between rounds, and in the end restores from it.
+	Backup bool
 	// Varied gives some actors every node's address, and some a long TTL.
 	Varied bool
 	// TTL, unless zero, is every actor's.
@@ -100,6 +102,7 @@ type run struct {
 	actors     []*process
 	pythons    []*process
 	holds      []*hold
+	backup     *process
 	members    []member
 	trips      testnet.Matrix
 	// book is nil unless the sites are known by host names.
@@ -271,6 +274,10 @@ func (r *run) exercise() {
 	if r.From != "" {
 		r.upgrade()
 	}
+	if r.Backup {
+		r.startBackup()
+		defer r.backup.end(syscall.SIGKILL)
+	}
 	r.sleep(calm)
 	if r.Feeds {
 		watches.Go(func() { r.consume(watching) })
@@ -299,8 +306,16 @@ func (r *run) exercise() {
 		if round == r.Rounds/2 && !r.Small {
 			r.errands.Go(r.replaceAuthority)
 		}
+		if r.Backup && round%2 == 1 {
+			r.killBackup()
+			r.startActor(r.backup)
+		}
 		r.round(round, status)
 		r.sleep(calm / 2)
+	}
+	if r.Backup {
+		owed := r.loseBackup()
+		defer func() { r.check(r.restoreBackup(owed)) }()
 	}
 	stopped := r.stopInSight()
 	for _, p := range r.actors {

@@ -24,20 +24,31 @@ func init() { commands = append(commands, backupCommand) }
 
 func backupCommand() *cobra.Command {
 	request := &kestrelv1.ReadBackupRequest{}
+	var follow bool
 	command := clientCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save every record of a running cluster in a new file",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *connection, args []string) error {
-		summary, err := saveBackup(ctx, c, args[0], request)
-		if err != nil {
-			return err
+		if follow {
+			spoolOutput(c.command)
+			return followBackup(ctx, c, args[0])
 		}
-		return c.printMessage(summary, "%ssaved %s in %s; the generation is %d",
-			warningLines(summary.Warnings), countHomes(summary.Homes), args[0], backup.Generation(summary.Fence))
+		return takeBackup(ctx, c, args[0], request)
 	})
 	command.Flags().BoolVar(&request.Salvage, "salvage", false, "read a cell that has no majority from its best replica, which may lack acknowledged writes")
+	command.Flags().BoolVar(&follow, "follow", false, "go on until stopped, saving every change in FILE"+backupfile.ChangesSuffix+"; resume if that exists")
+	command.MarkFlagsMutuallyExclusive("salvage", "follow")
 	return command
+}
+
+func takeBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest) error {
+	summary, err := saveBackup(ctx, c, path, request)
+	if err != nil {
+		return err
+	}
+	return c.printMessage(summary, "%ssaved %s in %s; the generation is %d",
+		warningLines(summary.Warnings), countHomes(summary.Homes), path, backup.Generation(summary.Fence))
 }
 
 func saveBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest) (summary *kestrelv1.BackupSummary, err error) {

@@ -27,6 +27,7 @@ type restoreOptions struct {
 	homes          []string
 	dryRun         bool
 	newLedger      bool
+	withoutChanges bool
 }
 
 // choose divides homes into those to restore and the others.
@@ -59,12 +60,13 @@ records: 1 for the first restore, and one more for each after it, from whichever
 	flags.StringVar(&options.region, "region", "", "the `region` for homes whose own the cluster lacks")
 	flags.StringSliceVar(&options.homes, "home", nil, "restore only these `homes`")
 	flags.BoolVar(&options.dryRun, "dry-run", false, "only check the file, the generation and the cluster")
+	flags.BoolVar(&options.withoutChanges, "without-changes", false, "leave out what backup --follow has saved since FILE was taken")
 	requireFlags(command, "generation")
 	return command
 }
 
 func (c change) restore(ctx context.Context, path string, options *restoreOptions) error {
-	file, err := openBackup(path)
+	file, err := openWithChanges(path, options.withoutChanges)
 	if err != nil {
 		return err
 	}

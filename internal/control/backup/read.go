@@ -39,7 +39,7 @@ type reading struct {
 // the home from a view of that cell unless it has left by then.
 func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest, send func(*kestrelv1.BackupFrame) error) error {
 	r := &reading{Keeper: k, send: send, saved: map[string]bool{}, summary: &kestrelv1.BackupSummary{
-		Cluster: k.Topology().Cluster, ClusterId: k.ClusterID, TakenAt: time.Now().UTC().Format(time.RFC3339),
+		Cluster: k.Topology().Cluster, ClusterId: k.ClusterID, TakenAt: time.Now().UTC().Format(time.RFC3339), WithChanges: request.WithChanges,
 	}}
 	var err error
 	if request.Cell != "" {

@@ -1,0 +1,244 @@
+package backupfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/api/kestrelv1"
+)
+
+// mergedPageBytes ends a page, as a node would.
+const mergedPageBytes = 2 << 20
+
+// patch is what the changes have made of one home. It has no values, so they need not fit in memory.
+type patch struct {
+	home    *kestrelv1.BackupHome
+	records map[string]*patched
+	// snapshot has the records of a home that the feed took up later, until they are all there. They then replace the backup's.
+	snapshot map[string]*patched
+	replaces bool
+}
+
+// patched is what has become of one record.
+type patched struct {
+	version, fence uint64
+	deleted        bool
+	// fresh says that nothing is left of the backup's record.
+	fresh bool
+	// batchAt, unless zero, is the offset of the batch with the record's value.
+	batchAt int64
+	// labels, if set, is the record without its value as of its last change of owner. holder is the last who had it.
+	labels *kestrelv1.Record
+	holder string
+}
+
+type merger struct {
+	changes *os.File
+	summary *kestrelv1.BackupSummary
+	patches map[string]*patch
+	emit    func(*kestrelv1.BackupFrame) bool
+
+	// The rest is about the home that is being written. keys are those of its patch that have yet to be.
+	patch     *patch
+	keys      []string
+	page      *kestrelv1.BackupPage
+	pageBytes int
+}
+
+// Merge writes a new backup that is this one with its changes applied. The same two files always give the same
+// bytes, so a restore can be resumed.
+func (f *File) Merge(changesPath, path string) error {
+	changes, err := os.Open(changesPath)
+	if err != nil {
+		return err
+	}
+	defer changes.Close()
+	m := &merger{changes: changes, summary: proto.CloneOf(f.Summary), patches: map[string]*patch{}}
+	for _, home := range m.summary.Homes {
+		m.patches[home.Name] = &patch{home: home, records: map[string]*patched{}}
+	}
+	_, markedAt, err := scanChanges(changes, f.Source, m.apply)
+	if err != nil {
+		return fmt.Errorf("%s: %w", changesPath, err)
+	}
+	m.summary.TakenAt, m.summary.WithChanges = markedAt.UTC().Format(time.RFC3339), false
+	next, stop := iter.Pull(func(emit func(*kestrelv1.BackupFrame) bool) {
+		m.emit = emit
+		err = m.write(f)
+	})
+	defer stop()
+	return Write(path, func() (*kestrelv1.BackupFrame, error) {
+		frame, _ := next()
+		return frame, err
+	})
+}
+
+func (m *merger) apply(batch *kestrelv1.FeedBatch, offset int64) {
+	p := m.patches[batch.Home]
+	if p == nil {
+		p = &patch{home: &kestrelv1.BackupHome{Name: batch.Home}, records: map[string]*patched{}}
+		m.patches[batch.Home] = p
+	}
+	records, inSnapshot := p.records, batch.Kind == kestrelv1.FeedBatch_SNAPSHOT || batch.Kind == kestrelv1.FeedBatch_SYNCED
+	if inSnapshot {
+		if p.snapshot == nil {
+			p.snapshot = map[string]*patched{}
+		}
+		records = p.snapshot
+	}
+	for _, change := range batch.Changes {
+		// The feed began before the backup, which has its first changes already.
+		if !inSnapshot && !p.replaces && change.Revision <= p.home.Revision {
+			continue
+		}
+		key := change.Record.GetKey()
+		records[key] = cmp.Or(records[key], &patched{})
+		records[key].apply(change, offset, inSnapshot)
+		p.home.Revision = max(p.home.Revision, change.Revision)
+		m.summary.Fence = max(m.summary.Fence, change.Record.GetFence())
+	}
+	if batch.Kind == kestrelv1.FeedBatch_SYNCED {
+		p.records, p.snapshot, p.replaces = p.snapshot, nil, true
+		p.home.Lost = false
+	}
+}
+
+func (r *patched) apply(change *kestrelv1.Change, offset int64, inSnapshot bool) {
+	record := change.Record
+	listed := inSnapshot && *r == patched{}
+	if change.Kind == kestrelv1.Change_DELETE {
+		*r = patched{deleted: true, fresh: true}
+		return
+	}
+	r.version, r.fence, r.deleted = record.GetVersion(), record.GetFence(), false
+	if change.Kind == kestrelv1.Change_PUT {
+		r.batchAt = offset
+	}
+	if change.Kind == kestrelv1.Change_OWNER || listed {
+		r.labels = &kestrelv1.Record{Bundle: record.GetBundle(), Pool: record.GetPool()}
+		r.holder = cmp.Or(record.GetOwner(), r.holder)
+	}
+}
+
+var errUnwanted = errors.New("the merged backup is no longer wanted")
+
+func (m *merger) write(base *File) error {
+	if _, err := base.read(m.mergePage); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.patches)) {
+		p := m.patches[name]
+		if !p.replaces {
+			p.home.Lost, p.records = true, nil
+			m.summary.Warnings = append(m.summary.Warnings, fmt.Sprintf("home %s is not saved: it was added just before the changes end", name))
+		}
+		m.summary.Homes = append(m.summary.Homes, p.home)
+		if err := m.mergePage(&kestrelv1.BackupPage{Home: name}); err != nil {
+			return err
+		}
+	}
+	m.emit(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Summary{Summary: m.summary}})
+	return nil
+}
+
+func (m *merger) mergePage(old *kestrelv1.BackupPage) error {
+	if old.After == "" {
+		m.patch, m.page, m.pageBytes = m.patches[old.Home], &kestrelv1.BackupPage{Home: old.Home}, 0
+		m.keys, m.patch.home.Records = slices.Sorted(maps.Keys(m.patch.records)), 0
+		delete(m.patches, old.Home)
+	}
+	records := old.Records
+	if m.patch.replaces {
+		records = nil
+	}
+	for ; len(m.keys) > 0 && (old.Next == "" || m.keys[0] <= old.Next); m.keys = m.keys[1:] {
+		records = append(records, &kestrelv1.BackupRecord{Key: m.keys[0]})
+	}
+	// Of two with one key, the backup's comes first and stays.
+	slices.SortStableFunc(records, func(a, b *kestrelv1.BackupRecord) int { return strings.Compare(a.Key, b.Key) })
+	for _, record := range slices.CompactFunc(records, func(a, b *kestrelv1.BackupRecord) bool { return a.Key == b.Key }) {
+		if err := m.add(record); err != nil {
+			return err
+		}
+	}
+	if old.Next != "" {
+		return nil
+	}
+	if err := m.makeRoom(len(old.Hosts)); err != nil {
+		return err
+	}
+	m.page.Hosts = old.Hosts
+	return m.endPage("")
+}
+
+func (m *merger) add(record *kestrelv1.BackupRecord) (err error) {
+	if change := m.patch.records[record.Key]; change != nil {
+		if change.deleted {
+			return nil
+		}
+		if record, err = m.changed(record, change); err != nil {
+			return err
+		}
+	}
+	if err := m.makeRoom(record.SizeVT()); err != nil {
+		return err
+	}
+	m.page.Records = append(m.page.Records, record)
+	m.pageBytes += record.SizeVT()
+	m.patch.home.Records++
+	return nil
+}
+
+func (m *merger) changed(old *kestrelv1.BackupRecord, change *patched) (*kestrelv1.BackupRecord, error) {
+	record := &kestrelv1.BackupRecord{Key: old.Key, Version: change.version, Fence: change.fence}
+	if !change.fresh {
+		record.Value, record.Bundle, record.Pool, record.Origin, record.Lot = old.Value, old.Bundle, old.Pool, old.Origin, old.Lot
+	}
+	if change.labels != nil {
+		// A feed does not say to whom a record would fail back.
+		record.Bundle, record.Pool, record.Origin = change.labels.Bundle, change.labels.Pool, ""
+	}
+	if change.holder != "" && record.Bundle != "" {
+		record.Lot = xxhash.Sum64String(change.holder)
+	}
+	if change.batchAt == 0 {
+		return record, nil
+	}
+	payload, err := readFrame(from(m.changes, change.batchAt))
+	if err != nil {
+		return nil, err
+	}
+	batch, err := decodeBatch(payload)
+	for _, put := range batch.GetChanges() {
+		if put.Kind == kestrelv1.Change_PUT && put.Record.GetKey() == record.Key {
+			record.Value = put.Record.Value
+		}
+	}
+	return record, err
+}
+
+func (m *merger) makeRoom(bytes int) error {
+	if len(m.page.Records) == 0 || m.pageBytes+bytes <= mergedPageBytes {
+		return nil
+	}
+	return m.endPage(m.page.Records[len(m.page.Records)-1].Key)
+}
+
+func (m *merger) endPage(next string) error {
+	m.page.Next = next
+	if !m.emit(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Page{Page: m.page}}) {
+		return errUnwanted
+	}
+	m.page, m.pageBytes = &kestrelv1.BackupPage{Home: m.page.Home, After: next}, 0
+	return nil
+}
