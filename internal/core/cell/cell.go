@@ -17,6 +17,8 @@ type Cell struct {
 	state *lease.State
 	now   time.Duration
 	burst burst
+	// feedsResumeAt is when the last pause of feeds ends.
+	feedsResumeAt time.Duration
 	// rationing is set while a change of shortage is on its way to the log.
 	rationing bool
 	// adoptingQuotas is the same for a change of quotas.
@@ -48,6 +50,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 func (c *Cell) SetTime(now time.Duration) {
 	c.now = now
 	c.Replica.SetTime(now)
+	c.pauseFeeds()
 	// A cell whose machines are swamped may commit, and yet leave touches unread for longer than a permit lasts.
 	swamped := c.Swamped() && (c.Leading() || c.LeaderStarved())
 	c.register.SetTime(now, c.hearsMajority(), c.servesTouches() && !swamped)

@@ -187,6 +187,9 @@ func (e *event) record(labelled bool) *wire.Record {
 // feed answers for one home after another, until the page is full.
 func (s *State) feed(query *wire.FeedQuery, maxBytes int) (answer *wire.Answer, news bool) {
 	answer = &wire.Answer{}
+	if s.FeedsWait {
+		return answer, false
+	}
 	room := cmp.Or(maxBytes, pageBytes)
 	for _, home := range query.GetHomes() {
 		part, _ := s.watch(home, max(room, 1))

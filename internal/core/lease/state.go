@@ -33,6 +33,8 @@ const (
 type State struct {
 	// Cell is the group's ID. It is local, and bears only on exports and on where to ask for past events.
 	Cell uint64
+	// FeedsWait says that a failover needs the replica, so that feeds find no news. It is local.
+	FeedsWait bool
 	// Unfit, if set, names the sessions that cannot inherit now. It is local, and bears only on statistics.
 	Unfit func(SessionID) bool
 	// Unheard, if set, is how long a session has been silent. It is local, and bears only on statistics.
