@@ -11,6 +11,9 @@ const (
 	burstLasts = 2 * time.Second
 	// An owner's expiry waits for those of others for at most one part in gatherShare of its hold. The rest is for the commit.
 	gatherShare = 3
+	// Reviews of the permits are restPerSession apart for each session, up to longestRest.
+	restPerSession = 10 * time.Microsecond
+	longestRest    = 50 * time.Millisecond
 	// Heirs whose distances from the leader differ by less than this share a tier.
 	tierWidth = 10 * time.Millisecond
 	// A deal that could place nothing is not tried again for this long.

@@ -458,6 +458,9 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 	return verdicts, next
 }
 
+// Len counts the sessions.
+func (r *Register) Len() int { return len(r.order) }
+
 // judgeSelf counts the late sessions that their sponsors do not miss. If they are many, the fault is likely the cell's.
 // If none is in time there is no heir either, and service counts anew, for about a minute.
 func (r *Register) judgeSelf() {
