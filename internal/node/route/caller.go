@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
@@ -22,6 +23,8 @@ type Config struct {
 	Network  transport.Network
 	Topology func() *topology.Topology
 	Table    *Table
+	// Strain is [threads.Strain] if nil.
+	Strain func() strain.Reading
 }
 
 // Caller sends requests to groups. It has one timer, and no goroutine while its table suffices.
@@ -44,6 +47,9 @@ type Caller struct {
 
 // NewCaller starts to handle the node's KindReply, KindProxy, KindBreak and KindRefused messages.
 func NewCaller(config Config) *Caller {
+	if config.Strain == nil {
+		config.Strain = threads.Strain
+	}
 	c := &Caller{config: config}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.core = stream.New(stream.Config{
@@ -68,7 +74,7 @@ func (c *Caller) wake() {
 		threads.Woke(late)
 	}
 	c.armed = time.Time{}
-	c.core.SetStrain(threads.Strain())
+	c.core.SetStrain(c.config.Strain())
 }
 
 // with makes a change to the core, and runs the callbacks once the lock is free.
@@ -76,7 +82,7 @@ func (c *Caller) with(change func()) {
 	c.mu.Lock()
 	now := time.Now()
 	c.core.SetTime(now)
-	c.core.SetStrain(threads.Strain())
+	c.core.SetStrain(c.config.Strain())
 	change()
 	callbacks, due := c.core.Finish()
 	if !due.IsZero() && !due.Equal(c.armed) && c.ctx.Err() == nil {

@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -325,5 +327,28 @@ func TestALeaderThatHasAnsweredLateBeforeIsNotAskedAbout(t *testing.T) {
 		asked = f.dialled(func(transporttest.Message) bool { return false })
 		require.NoError(t, f.write(3).err)
 		require.Equal(t, []string{oldLeader}, asked())
+	})
+}
+
+func TestTheBeatEndsWithTheCrowding(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const commitTime = 90 * time.Millisecond
+		f.change(func() { f.delay = commitTime })
+		id := uint64(0)
+		periodAfterWrites := func() (period time.Duration) {
+			for range 10 {
+				id++
+				op, done := write(id, 0, nil)
+				f.Submit(op)
+				require.NoError(t, (<-done).err)
+				period = op.Beat.Period
+				time.Sleep(beat.Widest - commitTime)
+			}
+			return period
+		}
+		f.crowding.Store(strain.MostCrowding)
+		require.Equal(t, beat.Widest, periodAfterWrites())
+		f.crowding.Store(0)
+		require.Zero(t, periodAfterWrites())
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
@@ -52,6 +53,8 @@ type fleet struct {
 	networks map[string]transport.Network
 	// moved is the bytes that have crossed any connection.
 	moved atomic.Int64
+	// crowding is that of every machine.
+	crowding atomic.Int64
 
 	mu       sync.Mutex
 	leader   string
@@ -118,7 +121,7 @@ func withFleetOf(t *testing.T, regionSites int, cold bool, test func(*fleet)) {
 			if cold {
 				network = coldNetwork{network, &sync.Map{}}
 			}
-			caller := route.NewCaller(route.Config{Site: site.Name, Network: network, Topology: func() *topology.Topology { return layout }, Table: table})
+			caller := route.NewCaller(route.Config{Site: site.Name, Network: network, Topology: func() *topology.Topology { return layout }, Table: table, Strain: f.strain})
 			defer caller.Close()
 			f.networks[site.Name], f.intakes[site.Name] = network, &stream.Intake{}
 			network.Handle(transport.KindGroup, func(from string, payload []byte) { f.serve(network, site.Name, from, payload) })
@@ -132,6 +135,8 @@ func withFleetOf(t *testing.T, regionSites int, cold bool, test func(*fleet)) {
 	})
 }
 
+func (f *fleet) strain() strain.Reading { return strain.Reading{Crowding: int(f.crowding.Load())} }
+
 func (f *fleet) serve(network transport.Network, site, from string, payload []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -141,6 +146,7 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 	f.applied++
 	request, reply := envelope.Request, stream.Refusal(envelope, wire.Reply_OK)
 	reply.Leader, reply.Term, reply.Applied, reply.Starved = f.leader, f.term, f.applied, f.starved
+	reply.MostCrowding = strain.MostCrowding
 	switch {
 	case request.Subscribe:
 		if f.subscribed = append(f.subscribed, subscriber{request, site}); site == f.silent || request.Query == nil {
