@@ -78,5 +78,6 @@ func readProgress(fd uintptr) Progress {
 	return Progress{
 		Acknowledged: int64(info.Bytes_acked), Received: int64(info.Bytes_received),
 		Waits: info.Unacked > 0 || info.Notsent_bytes > 0, HasGap: info.Sacked > 0,
+		AnswerTime: time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond,
 	}
 }

@@ -1,6 +1,9 @@
 package socket
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Progress is the kernel's account of a TCP connection. Only Linux gives one.
 type Progress struct {
@@ -8,6 +11,8 @@ type Progress struct {
 	Acknowledged, Received int64
 	// Waits says that some have yet to arrive at the peer, and HasGap that something beyond them has.
 	Waits, HasGap bool
+	// AnswerTime is how long an acknowledgement may take, by the recent round trips.
+	AnswerTime time.Duration
 }
 
 // ReadProgress returns zeros for a connection that is closed, or of another kind.

@@ -83,6 +83,8 @@ type gapWatch struct {
 	// The gap was first seen at since, after so many bytes. Without one, since is zero.
 	since time.Time
 	after int64
+	// extra is what has been added to the longest wait before a retransmission, and to the time-out.
+	extra time.Duration
 }
 
 // check is called before each write.
@@ -92,7 +94,13 @@ func (w *gapWatch) check(conn *net.TCPConn) error {
 		return nil
 	}
 	w.lookedAt = now
-	switch seen := socket.ReadProgress(conn); {
+	seen := socket.ReadProgress(conn)
+	// With round trips of 2 s, the kernel would send everything twice, and time out though all of it arrives.
+	if extra := seen.AnswerTime.Truncate(time.Second); extra != w.extra {
+		w.extra = extra
+		slowRetransmits(conn, extra)
+	}
+	switch {
 	case !seen.HasGap:
 		w.since = time.Time{}
 	case w.since.IsZero() || seen.Acknowledged != w.after:

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -79,6 +80,13 @@ func control(conn *net.TCPConn, use func(fd int)) {
 
 func setUnsentLimit(conn *net.TCPConn, bytes int) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+func slowRetransmits(conn *net.TCPConn, extra time.Duration) {
+	control(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpMaxRetransmitMillis, maxRetransmitMillis+int(extra.Milliseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis+int(extra.Milliseconds()))
+	})
 }
 
 // restartBBR returns BBR to its start-up phase with its window intact, which puts off the probe

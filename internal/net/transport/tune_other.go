@@ -4,6 +4,7 @@ package transport
 
 import (
 	"net"
+	"time"
 )
 
 // HasBBR is false on other systems, which serve for development and keep their defaults.
@@ -12,5 +13,7 @@ func HasBBR() bool { return false }
 func tuneStream(int) {}
 
 func setUnsentLimit(*net.TCPConn, int) {}
+
+func slowRetransmits(*net.TCPConn, time.Duration) {}
 
 func restartBBR(*net.TCPConn) (done bool) { return true }
