@@ -793,7 +793,9 @@ type RenewRequest struct {
 	// With no sequence, in Renew: renews nothing, and is only sent back, up to 16 KiB. It shows a stalled client whether large packets cross.
 	Echo []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The echo for a page's `check_bytes` has not come back. The session inherits only what no other can.
-	Narrow        bool `protobuf:"varint,130,opt,name=narrow,proto3" json:"narrow,omitempty"`
+	Narrow bool `protobuf:"varint,130,opt,name=narrow,proto3" json:"narrow,omitempty"`
+	// What remains of the last `time_left_ms` from the session's own node, if that was not zero.
+	TimeLeftMs    int32 `protobuf:"zigzag32,131,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,13 @@ func (x *RenewRequest) GetNarrow() bool {
 	return false
 }
 
+func (x *RenewRequest) GetTimeLeftMs() int32 {
+	if x != nil {
+		return x.TimeLeftMs
+	}
+	return 0
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For 3 s the node has got no write through to one of the session's cells, or no events from it. Another may do better.
@@ -908,7 +917,10 @@ type RenewResponse struct {
 	// the deadline by up to a period more.
 	NextRenewalUs uint32 `protobuf:"varint,5,opt,name=next_renewal_us,json=nextRenewalUs,proto3" json:"next_renewal_us,omitempty"`
 	// The request's echo.
-	Echo          []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
+	// Where the node's links are lossy: how long the session has left to get a write through. It may be negative.
+	// Pass it on in renewals, so that no move starts that time anew.
+	TimeLeftMs    *int32 `protobuf:"zigzag32,130,opt,name=time_left_ms,json=timeLeftMs,proto3,oneof" json:"time_left_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1030,13 @@ func (x *RenewResponse) GetEcho() []byte {
 		return x.Echo
 	}
 	return nil
+}
+
+func (x *RenewResponse) GetTimeLeftMs() int32 {
+	if x != nil && x.TimeLeftMs != nil {
+		return *x.TimeLeftMs
+	}
+	return 0
 }
 
 // Confirmation is what a majority of one cell said of the session.
@@ -4357,7 +4376,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\freadable_key\x18\a \x01(\tR\vreadableKey\x12\x19\n" +
 	"\bown_site\x18\b \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\t \x01(\tR\n" +
-	"ownAddress\"\xe3\x01\n" +
+	"ownAddress\"\x86\x02\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -4367,7 +4386,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04slow\x18\x15 \x01(\bR\x04slow\x12#\n" +
 	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\x12\x12\n" +
 	"\x04echo\x18\x18 \x01(\fR\x04echo\x12\x17\n" +
-	"\x06narrow\x18\x82\x01 \x01(\bR\x06narrow\"\x81\x03\n" +
+	"\x06narrow\x18\x82\x01 \x01(\bR\x06narrow\x12!\n" +
+	"\ftime_left_ms\x18\x83\x01 \x01(\x11R\n" +
+	"timeLeftMs\"\xba\x03\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
 	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12\x19\n" +
@@ -4382,7 +4403,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\vstanding_by\x18\x04 \x01(\bR\n" +
 	"standingBy\x12&\n" +
 	"\x0fnext_renewal_us\x18\x05 \x01(\rR\rnextRenewalUs\x12\x12\n" +
-	"\x04echo\x18\x18 \x01(\fR\x04echo\"\xa2\x01\n" +
+	"\x04echo\x18\x18 \x01(\fR\x04echo\x12&\n" +
+	"\ftime_left_ms\x18\x82\x01 \x01(\x11H\x00R\n" +
+	"timeLeftMs\x88\x01\x01B\x0f\n" +
+	"\r_time_left_ms\"\xa2\x01\n" +
 	"\fConfirmation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
@@ -4842,6 +4866,7 @@ func file_kestrel_v1_ownership_proto_init() {
 	if File_kestrel_v1_ownership_proto != nil {
 		return
 	}
+	file_kestrel_v1_ownership_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[8].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[24].OneofWrappers = []any{}

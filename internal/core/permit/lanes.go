@@ -68,7 +68,8 @@ func (l *lane) count(number uint64) {
 		return
 	}
 	if lost := number - l.answered - 1; lost > 0 {
-		l.lossy = l.lossy || lost >= shortRun && l.run <= shortRun
+		onlyPadded := lost == 1 && l.width.awaited == number-1
+		l.lossy = l.lossy || l.run <= shortRun && !onlyPadded
 		l.run = 0
 	}
 	l.answered = number
@@ -242,6 +243,7 @@ func (h *Holder) sendRenewals(now time.Duration) {
 	}
 	for _, l := range h.lanes {
 		h.steer(now, l)
+		l.lossy = l.lossy || l.run <= shortRun && now-l.askedAt > 2*period
 		var due []*session
 		for _, s := range h.sessions {
 			if s.due && s.uses(l) {

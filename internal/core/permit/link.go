@@ -22,12 +22,11 @@ type link struct {
 	provenAt time.Duration
 	// The last touch left at sentAt. The cell last answered one at answeredAt, which is Never until then.
 	sentAt, answeredAt time.Duration
-	// The node had then been waiting since answeredSince.
-	answeredSince time.Duration
-	anchor        anchor
-	// On probation it gets only trials. A touch from after probationAt can end that.
-	probation   bool
-	probationAt time.Duration
+	// On a lossy way it asks for no time beyond workBy, which only a sign of work puts off.
+	workBy time.Duration
+	// arrivedAt is when the session came from another node, or Never. It has been confirmed without a break since believedSince.
+	arrivedAt, believedSince time.Duration
+	anchors                  anchors
 	// plannedAt is since when it has held or awaited leases, or Never.
 	plannedAt time.Duration
 	// pause is how long to leave after a touch. It grows while they bring no permit.
@@ -36,12 +35,6 @@ type link struct {
 	attachment, newest, barrier, goneAt uint64
 	confirmed                           renewal
 	inDoubt                             bool
-}
-
-// anchor is a recent touch that was answered quickly, by which the cell dates later ones.
-type anchor struct {
-	index        uint64
-	sentAt, took time.Duration
 }
 
 // held is a permit as its node knows it.
@@ -74,17 +67,6 @@ func (p *held) supported() uint64 {
 		}
 	}
 	return middle(answered[0], answered[1], answered[2])
-}
-
-// outdatedBy reports whether a permit lacks a support, or has lost two. One new sponsor can wait for the next touch.
-func (p *held) outdatedBy(next held) bool {
-	changed := 0
-	for i, name := range p.names {
-		if name != next.names[i] {
-			changed++
-		}
-	}
-	return changed >= 2 || changed == 1 && slices.Contains(p.names[:], 0)
 }
 
 // latest is the last permit that the link has or awaits, or nil.
@@ -137,27 +119,22 @@ func (l *link) earned() time.Duration {
 
 // shown is when a permit must end, by what the cell's answers have shown of the way there and back. So a node whose
 // touches arrive and whose answers do not, last answered at 0 s, can get no permit beyond 13 s.
-//
-// On a lossy way an answer comes now and then, and says little of the present. There it counts from when the node
-// began to wait, since the writes before that have been answered too.
 func (l *link) shown(now time.Duration) time.Duration {
 	ttl := l.session.ttl
 	switch {
-	case l.probation && l.answeredAt == Never && l.lossy():
+	case l.lossy() && l.arrivedAt != Never && len(l.anchors) == 0:
 		// The cell cannot date a first touch, which may be seconds on its way.
 		return now
-	case l.probation && l.answeredAt == Never:
-		return l.probationAt + trialTime
-	case l.probation:
-		return l.answeredSince + trialTime
-	case l.answeredAt == Never && l.attachment == 0:
+	case l.lossy() && min(l.arrivedAt, l.answeredAt) != Never:
+		return l.workBy
+	case l.answeredAt != Never:
+		return l.answeredAt + intervalFor(ttl) + lengthFor(ttl)
+	case l.arrivedAt != Never:
+		return l.arrivedAt + trialTime
+	case l.attachment == 0:
 		return min(l.cell.askedAt, now) + trialTime
-	case l.answeredAt == Never:
-		return min(l.cell.askedAt, now) + lengthFor(ttl)
-	case l.lossy():
-		return l.answeredSince + touchGap + lengthFor(ttl)
 	}
-	return l.answeredAt + intervalFor(ttl) + lengthFor(ttl)
+	return min(l.cell.askedAt, now) + lengthFor(ttl)
 }
 
 // wish returns the permit that the link would ask for now, or false if it should wait for its sponsors.
@@ -216,6 +193,7 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 	}
 	useful := wish.ends > now+touchGap
 	recent := now-l.sentAt+gather < touchGap
+	revived := l.sentAt <= l.believedSince+period && l.believedSince+period < now
 	switch {
 	case !ready:
 		return wish, 0
@@ -232,14 +210,16 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 	case recent && wish.panel == nil && latest.trial && latest.ends > now+touchEvery:
 		// The sponsors may be back before a trial needs extending.
 		return wish, 0
-	case l.probation && latest.state == granted && l.earned() > now+touchGap && now-l.sentAt >= period-gather:
+	case (!recent || revived) && latest.state == granted && l.lossy() && l.earned() > now+touchGap:
+		// Even one that asks for nothing can show that the session works.
 		return wish, 1
-	case useful && !recent && latest.state == granted && (l.lossy() || latest.ends < now+touchEvery) && wish.ends > latest.ends+period:
+	case useful && !recent && latest.state == granted && latest.ends < now+touchEvery && wish.ends > latest.ends+period:
 		// Short permits are renewed sooner.
 		return wish, 1
 	case useful && wish.panel != nil && latest.panel == nil && l.attachment != 0:
 		return wish, 1
-	case useful && !recent && (latest.outdatedBy(wish) && l.holds || (narrow || s.narrow) != l.toldNarrow):
+	case useful && !recent && (latest.names != wish.names && l.holds || (narrow || s.narrow) != l.toldNarrow):
+		// A permit that has lost one support would end with the next, while two sponsors still answer.
 		return wish, 1
 	}
 	// Renewals come a little early or late, and the touch should not slip to the next for that.
@@ -248,24 +228,31 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 
 // answered notes the cell's answer to a touch.
 //
-// An owner gives up its writes when it falls into doubt, and begins them again when it moves to another node. On a lossy
-// way it could so keep its leases for ever, and see no write saved. There it is on probation after either, until a
-// touch that was behind its new writes has been answered in time.
+// An owner gives up its writes when it falls into doubt or moves. On a lossy way, late answers could so revive it for ever,
+// and it would see no write saved. There a session must have worked: it has believed since before anything that now waits
+// was sent, and so has had its earlier writes answered. If the wait began at 0 s, it may ask for up to 11 s.
 func (l *link) answered(now time.Duration, asked *held, index uint64) {
+	s := l.session
+	worked := l.believes(now) && l.believedSince+period < asked.since
 	switch {
-	case !l.lossy():
-		l.probation = false
-	case now+2*period > l.grantedUntil() || l.session.guest:
-		l.probation = true
-		l.probationAt = now
-	case asked.sentAt > l.probationAt+period:
-		l.probation = false
+	case s.guest:
+		l.workBy = min(asked.since+trialTime, s.broughtBy)
+	case worked || !l.lossy():
+		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
+	case l.outlives(asked.sentAt):
+		l.workBy = asked.sentAt + permitTime - touchEvery
 	}
 	l.answeredAt = now
-	l.answeredSince = asked.since
-	if took := now - asked.sentAt; l.anchor.index == 0 || took <= l.anchor.took+(asked.sentAt-l.anchor.sentAt)/4 {
-		l.anchor = anchor{index, asked.sentAt, took}
-	}
+	l.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt})
+}
+
+// outlives reports whether the cell would have ended the session by some time, unless it was down itself.
+func (l *link) outlives(at time.Duration) bool { return at > l.workBy+2*touchGap }
+
+// believes allows for what the controller takes off its deadline, and as much again.
+func (l *link) believes(now time.Duration) bool {
+	ttl := l.session.ttl
+	return l.confirmed.sequence > 0 && now < l.confirmed.at+ttl-2*ttl/driftShare
 }
 
 // reattach voids the permits. A touch that is under way may yet be saved for the new attachment.
@@ -284,8 +271,11 @@ func (l *link) reattach(attachment uint64) {
 
 // advance finds the newest renewal that a permit covers, and reports whether that is news. A touch that names supports
 // replaces the permits before it once it is saved. So from its sending on they count only with those supports too.
-func (l *link) advance() (news bool) {
+func (l *link) advance(now time.Duration) (news bool) {
 	s := l.session
+	if !l.believes(now) {
+		l.believedSince = now
+	}
 	supported := s.newest().sequence
 	for _, p := range slices.Backward(l.permits) {
 		if p.panel != nil {

@@ -495,12 +495,12 @@ func (r *Register) hadItsChance(e *entry, withdrawn bool, commitTime time.Durati
 		return served >= settleTime && (sinceAnswer >= touchEvery || r.now-e.dueAt-served < touchEvery)
 	}
 	// An election takes less than touchEvery and a slow commit. A cell that has been down for 5 s around the withdrawal was likely
-	// cut off itself, and waits for 2 s.
+	// cut off itself, and waits for 2 s. A trial is under way by then, so no more is needed than any node takes to find a leader.
 	lostAt := e.lostAt(e.newestNamed())
 	last := e.notices[slices.IndexFunc(e.notices, func(n notice) bool { return n.until == lostAt })]
 	served := r.served - last.served
 	down := r.now - last.servedAt - served
-	return (sinceAnswer >= touchGap || max(e.heardAt, e.touchedAt) <= lostAt) && served >= min(down-touchEvery-commitTime, settleTime)
+	return (sinceAnswer >= touchGap || max(e.heardAt, e.touchedAt) <= lostAt) && served >= min(down-touchEvery-commitTime, touchEvery)
 }
 
 // Standing is Missing for a session that is not attached.

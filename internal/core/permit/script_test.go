@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -21,7 +22,10 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-var rewrite = flag.Bool("rewrite", false, "replace the scripts' expected output; read the diff")
+var (
+	rewrite = flag.Bool("rewrite", false, "replace the scripts' expected output; read the diff")
+	seeds   = flag.Uint64("seeds", 150, "how many owners meet each rate of loss")
+)
 
 // A script has commands, each followed by what happens as indented lines. It plays one controller at one node, the
 // sponsors a, b and c with their stand-ins a2, b2 and c2, and one cell. Any two are 50 ms apart, but the node and a.
@@ -81,11 +85,13 @@ type stage struct {
 	datagrams, touches int
 	narrow, toldNarrow bool
 	lossy              bool
+	weather            *weather
 
 	holder                  *Holder
 	controller              string
 	sent                    []time.Duration
 	believesUntil, heirActs time.Duration
+	workBy                  time.Duration
 	believes                bool
 	sponsors                map[string]*stagedSponsor
 	register                *Register
@@ -172,6 +178,7 @@ func (s *stage) start(ttl time.Duration) {
 	s.controller, s.cellState, s.sent, s.index = "renews", "serves", nil, 1
 	s.ended, s.namesNoSupport, s.standing = false, false, Fit
 	s.believes, s.believesUntil = true, ttl
+	s.workBy = 0
 	s.narrow, s.toldNarrow, s.lossy = false, false, false
 	for _, name := range []string{"a", "b", "c", "a2", "b2", "c2"} {
 		s.restart(name)
@@ -202,8 +209,7 @@ func (s *stage) run(length time.Duration) {
 	for end := s.now + length; s.now < end; s.now += 10 * time.Millisecond {
 		s.register.SetTime(s.now, s.cellState != "isolated", s.cellState == "serves")
 		if s.now%period == 0 && s.controller != "hangs" {
-			s.sent = append(s.sent, s.now)
-			s.holder.Renew(s.now, theSession, uint64(len(s.sent)), Blockage{Everywhere: s.controller == "blocked"})
+			s.renew()
 		}
 		s.holder.Advance(s.now)
 		for s.events.Due(s.now + 1) {
@@ -219,6 +225,19 @@ func (s *stage) run(length time.Duration) {
 			s.believes = believes
 			s.tell("the controller %s", map[bool]string{true: "believes again", false: "is in doubt"}[believes])
 		}
+	}
+}
+
+func (s *stage) renew() {
+	s.sent = append(s.sent, s.now)
+	blocked := Blockage{Everywhere: s.controller == "blocked"}
+	if s.workBy != 0 {
+		blocked.Left = cmp.Or(s.workBy-s.now, -1)
+	}
+	s.holder.Renew(s.now, theSession, uint64(len(s.sent)), blocked)
+	s.workBy = 0
+	if left := s.holder.TimeLeft(s.now, theSession); left != 0 {
+		s.workBy = s.now + left
 	}
 }
 
@@ -254,6 +273,12 @@ func (s *stage) send(from, to string, deliver func()) {
 	delay, unusual := s.delays[[2]string{from, to}]
 	if !unusual && from+to != "nodea" && from+to != "anode" {
 		delay = 50 * time.Millisecond
+	}
+	if w := s.weather; w != nil && from[0] != 'a' && to[0] != 'a' && to != "cell" {
+		delay = w.oneWay
+		if s.random.Float64() < w.loss {
+			return
+		}
 	}
 	if delay != Never {
 		s.events.Add(s.now+delay, deliver)
@@ -299,6 +324,10 @@ func (s *stage) Touch(_ group.ID, touch *wire.Touch, within time.Duration) {
 		}
 	}
 	s.events.Add(s.now+within, func() { finish(nil) })
+	if s.weather != nil {
+		s.weather.touch(touch, finish)
+		return
+	}
 	var try func()
 	try = func() {
 		if done || saved {

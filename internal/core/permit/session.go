@@ -25,6 +25,8 @@ type session struct {
 	// blocked is what the newest says of its writes to all cells, and provenAt the time of the last that did not.
 	blocked  bool
 	provenAt time.Duration
+	// broughtBy is the workBy that the newest brings from another node.
+	broughtBy time.Duration
 	// narrow is what the newest says of large packets.
 	narrow bool
 	// stuck says that it is blocked by this node's narrow links.
@@ -78,16 +80,18 @@ func (s *session) newest() renewal {
 	return s.renewals[len(s.renewals)-1]
 }
 
-// arrive puts a session on probation if it comes from another node, so that no move starts its time anew.
-func (s *session) arrive(now time.Duration, sequence uint64, guest bool) {
-	if len(s.renewals) == 0 && sequence > 1 || s.guest && !guest {
+// arrive notes a session that comes from another node. No move starts its time anew.
+func (s *session) arrive(now time.Duration, sequence uint64, blocked Blockage) {
+	s.broughtBy = now + cmp.Or(min(blocked.Left, lengthFor(s.ttl)), trialTime)
+	if len(s.renewals) == 0 && sequence > 1 || s.guest && !blocked.Guest {
 		for _, l := range s.links {
-			l.probation = true
-			l.probationAt = now
+			l.arrivedAt = now
 			l.answeredAt = Never
+			l.believedSince = now
+			l.workBy = s.broughtBy
 		}
 	}
-	s.guest = guest
+	s.guest = blocked.Guest
 }
 
 // attachedOnlyIn reports whether the session has no cells but these. A guest's node is not told which of them have its leases.
@@ -143,7 +147,7 @@ func (p *panel) assess(now, ttl time.Duration) {
 	}
 	p.relapsed = p.relapsed && now-p.failedAt < permitTime
 	p.failing = fails || p.relapsed || p.failing && (share < soundShare || lossyLanes >= 2)
-	p.lossy = silence >= deafAfter || p.failing && lossyLanes > 0
+	p.lossy = silence >= deafAfter || lossyLanes > 0
 }
 
 // noteAnswers follows the panels' answers. A gap of 1.2 s between two asks for 3.2 s of patience.

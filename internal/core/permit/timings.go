@@ -63,8 +63,8 @@ const (
 	// soundShare.
 	shareStep             = 1.0 / 8
 	halfShare, soundShare = 0.5, 0.7
-	// A lane is lossy once it loses shortRun datagrams in a row after passing no more than that, and until it passes longRun.
-	shortRun, longRun = 2, 8
+	// A lane is lossy once it passes no more than shortRun datagrams between two losses, and until it passes longRun.
+	shortRun, longRun = 2, 16
 )
 
 // LongestHold is how much sooner than the end of a belief a cell with slow disks may propose an expiry.

@@ -91,11 +91,14 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	wish.state = underWay
 	l.permits = append(l.permits, wish)
 	l.sentAt = now
+	if lasts > 0 {
+		l.workBy = max(l.workBy, wish.ends)
+	}
 	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow() || l.session.narrow}
 	l.toldNarrow = asked.Narrow
-	if age := now - l.anchor.sentAt + time.Millisecond; l.anchor.index != 0 && age < 2*Longest {
-		asked.After = l.anchor.index
-		asked.AfterMs = uint32(age.Milliseconds())
+	if best, found := l.anchors.best(now); found {
+		asked.After = best.index
+		asked.AfterMs = uint32((now - best.sentAt + time.Millisecond).Milliseconds())
 	}
 	if wish.panel != nil {
 		asked.Supports = slices.Clone(wish.names[:])
@@ -160,6 +163,6 @@ func (h *Holder) grant(now time.Duration, r request, answer *wire.Touched, i int
 		// At the next beat, a touch is behind the writes that the controller makes on this answer.
 		h.eager = h.eager || !l.lossy()
 	}
-	l.advance()
+	l.advance(now)
 	h.out.Confirm(l.session.id, []*wire.Confirmation{l.confirmation()})
 }

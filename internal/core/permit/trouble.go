@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,20 @@ func (h *Holder) Grace(now time.Duration, id uint64) time.Duration {
 		return 0
 	}
 	return max(s.patienceAt(now)-s.ttl, 0)
+}
+
+// TimeLeft is how long a session on a lossy way has to show that it works, or else zero. It may be negative.
+func (h *Holder) TimeLeft(now time.Duration, id uint64) (left time.Duration) {
+	s := h.session(id)
+	if s == nil || !slices.ContainsFunc(s.panels, func(p *panel) bool { return p.lossy }) {
+		return 0
+	}
+	for _, l := range s.links {
+		if l.holds && l.lossy() && !l.outlives(now) {
+			left = min(cmp.Or(left, Never), cmp.Or(l.workBy-now, -1))
+		}
+	}
+	return left
 }
 
 // Trouble is what an operator should know of a node's permits.

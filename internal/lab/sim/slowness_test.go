@@ -94,8 +94,6 @@ func TestALeaderStaysThroughPausesAndBlips(t *testing.T) {
 
 // Every node is starved, and so every part waits its longest.
 func TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime(t *testing.T) {
-	// A permit runs out only once the new leader has served for a while.
-	await := knownLate(t, 2*time.Second)
 	for _, stall := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond} {
 		for _, lost := range [][]string{{"A1"}, {"A1", "A2"}} {
 			script(t, func(s scene) {
@@ -110,7 +108,7 @@ func TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime(t *testing.T) {
 				for _, site := range s.at(lost...) {
 					site.crash()
 				}
-				await(s, grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+				s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
 			})
 		}
 	}

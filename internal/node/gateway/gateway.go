@@ -47,7 +47,7 @@ type Renewals interface {
 	Attached(session uint64, cell group.ID, attachment uint64)
 	Behind(session uint64, cells []group.ID)
 	Unfollow(session uint64, cell group.ID)
-	Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace time.Duration)
+	Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace, left time.Duration)
 	UntilBeat() time.Duration
 	Trouble() permit.Trouble
 	Close(session uint64)

@@ -16,6 +16,7 @@ import (
 func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Blockage) {
 	blocked.Guest = s.guest.Load()
 	blocked.Narrow = renewal.Narrow
+	blocked.Left = time.Duration(renewal.TimeLeftMs) * time.Millisecond
 	switch named := len(renewal.BlockedCells); {
 	case renewal.Stalled:
 		blocked.Everywhere = true

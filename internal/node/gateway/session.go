@@ -113,6 +113,8 @@ type session struct {
 	blocked []uint64
 	// grace is how much more silence than usual its sponsors then allowed.
 	grace time.Duration
+	// timeLeft is how long it then had on a lossy way, or zero.
+	timeLeft time.Duration
 	// pages is the events that wait to be sent, at most one answer for each link.
 	pages []page
 	// answers has yet to be confirmed to the cells, and withdrawn holds the leases that are about to be cancelled.

@@ -52,16 +52,17 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 }
 
 // Renew passes on a controller's renewal. It returns those of the session's cells that give this node no permits,
-// and its [permit.Holder.Grace].
-func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace time.Duration) {
+// and its [permit.Holder.Grace] and [permit.Holder.TimeLeft].
+func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace, left time.Duration) {
 	r.holder.with(func(now time.Duration) {
 		blocked.Cells = slices.Concat(blocked.Cells, r.holder.behind[session])
 		r.holder.core.SetBeat(now + untilWallBeat(permit.Cycle))
 		r.holder.core.Renew(now, session, sequence, blocked)
 		overdue = r.holder.core.Overdue(now, session)
 		grace = r.holder.core.Grace(now, session)
+		left = r.holder.core.TimeLeft(now, session)
 	})
-	return overdue, grace
+	return overdue, grace, left
 }
 
 // UntilBeat is how long controllers should wait with their next renewals.

@@ -1,0 +1,124 @@
+package permit
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// weather is a region whose links are slow and lose packets, and an owner there that writes whenever it believes.
+type weather struct {
+	*stage
+	loss          float64
+	oneWay, pause time.Duration
+	// Touches and writes share the first connection. With large set, writes take the second, and can be overtaken.
+	connections [2]connection
+	large       bool
+	// writing has the times at which the node's unanswered writes came. The controller still waits for the last if awaited is set.
+	writing         []time.Duration
+	awaited         bool
+	doneAt, savedAt time.Duration
+	longest         time.Duration
+}
+
+// connection says when each way has delivered all that it has been given.
+type connection struct{ there, back time.Duration }
+
+// cross delivers in order, and waits twice as long after each loss, as TCP does.
+func (w *weather) cross(way *time.Duration, deliver func()) {
+	at := w.now + w.oneWay
+	for wait := 2*w.oneWay + period; w.random.Float64() < w.loss && wait < time.Minute; wait *= 2 {
+		at += wait
+	}
+	*way = max(*way, at)
+	w.events.Add(*way, deliver)
+}
+
+func (w *weather) touch(touch *wire.Touch, finish func(*wire.Touched)) {
+	w.cross(&w.connections[0].there, func() {
+		answer := w.save(touch)
+		w.cross(&w.connections[0].back, func() {
+			if len(w.writing) > 0 {
+				answer.UnwrittenMs = []uint32{uint32((w.now - max(w.writing[0], w.doneAt)).Milliseconds())}
+			}
+			finish(answer)
+		})
+	})
+}
+
+// work gives a write up in doubt, as a lease's context does.
+func (w *weather) work() {
+	w.awaited = w.awaited && w.believes
+	if !w.believes || w.awaited || w.now < w.savedAt+w.pause {
+		return
+	}
+	w.awaited = true
+	w.writing = append(w.writing, w.now)
+	sentAt, way := w.now, &w.connections[0]
+	if w.large {
+		way = &w.connections[1]
+	}
+	w.cross(&way.there, func() { w.cross(&way.back, func() { w.written(sentAt) }) })
+}
+
+func (w *weather) written(sentAt time.Duration) {
+	if !slices.Contains(w.writing, sentAt) {
+		return
+	}
+	w.writing = w.writing[1:]
+	w.doneAt = w.now
+	if w.awaited && len(w.writing) == 0 {
+		w.awaited = false
+		w.savedAt = w.now
+	}
+}
+
+// move takes the session to a node that has the same links, and knows nothing of it.
+func (w *weather) move() {
+	w.holder.Close(theSession)
+	w.holder.Open(w.now, theSession, w.session.TTL, "node")
+	w.holder.Follow(theSession, theCell, true)
+	w.holder.Attached(theSession, theCell, w.session.Attachment)
+	w.connections, w.writing, w.awaited = [2]connection{}, nil, false
+}
+
+// endure returns the longest time for which the owner kept its session and saw no write saved.
+func endure(t *testing.T, seed uint64, loss float64) (longest time.Duration, ended bool) {
+	s := newStage(t)
+	s.random = rand.New(rand.NewPCG(seed, 0))
+	pick := func(words ...string) time.Duration { return s.duration(words[s.random.IntN(len(words))]) }
+	s.start(pick("1.7s", "7s", "10s"))
+	s.run(pick("3s", "4s", "5s"))
+	w := &weather{stage: s, loss: loss, oneWay: pick("50ms", "500ms"), pause: pick("200ms", "1s"), large: seed%2 == 0, savedAt: s.now}
+	s.weather = w
+	for s.now < 40*time.Second && !s.ended {
+		w.work()
+		if s.holder.Overdue(s.now, theSession) != nil && s.random.IntN(500) == 0 {
+			w.move()
+		}
+		s.run(10 * time.Millisecond)
+		w.longest = max(w.longest, s.now-w.savedAt, s.heirActs-w.savedAt)
+	}
+	return w.longest, s.ended
+}
+
+func TestAnOwnerOnALossyWayWritesOrGoes(t *testing.T) {
+	for _, loss := range []float64{0.2, 0.3, 0.4, 0.6} {
+		evictions, late, worst := 0, 0, time.Duration(0)
+		for seed := range *seeds {
+			longest, ended := endure(t, seed, loss)
+			worst = max(worst, longest)
+			if longest > 15*time.Second {
+				late++
+				t.Errorf("seed %d, loss %v: %v without a write", seed, loss, longest)
+			}
+			if ended {
+				evictions++
+			}
+		}
+		t.Logf("loss %v: %d evictions, %d late, and at most %v without a write", loss, evictions, late, worst)
+	}
+}
