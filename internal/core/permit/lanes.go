@@ -64,7 +64,7 @@ func (l *lane) count(number uint64) {
 	if number <= l.answered {
 		// It was only overtaken, as happens when a paused node answers many at once.
 		l.lossy = false
-		l.run++
+		l.run = longRun
 		return
 	}
 	if lost := number - l.answered - 1; lost > 0 {

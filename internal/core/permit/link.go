@@ -69,6 +69,22 @@ func (p *held) supported() uint64 {
 	return middle(answered[0], answered[1], answered[2])
 }
 
+// outdatedBy reports whether a permit lacks a support. It would end with the next withdrawal, while two sponsors still answer.
+// Only one stand-in's can wait for the next touch: a sponsor that has died withdraws nothing, and its cells have a failover to do.
+func (p *held) outdatedBy(next held) bool {
+	changed := 0
+	for i, name := range p.names {
+		if name == next.names[i] {
+			continue
+		}
+		changed++
+		if changed >= 2 || name == 0 || next.panel == nil || next.panel.backings[i].lane.at == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // latest is the last permit that the link has or awaits, or nil.
 func (l *link) latest() *held { return l.latestOf(func(*held) bool { return true }) }
 
@@ -218,8 +234,7 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 		return wish, 1
 	case useful && wish.panel != nil && latest.panel == nil && l.attachment != 0:
 		return wish, 1
-	case useful && !recent && (latest.names != wish.names && l.holds || (narrow || s.narrow) != l.toldNarrow):
-		// A permit that has lost one support would end with the next, while two sponsors still answer.
+	case useful && !recent && (latest.outdatedBy(wish) && l.holds || (narrow || s.narrow) != l.toldNarrow):
 		return wish, 1
 	}
 	// Renewals come a little early or late, and the touch should not slip to the next for that.

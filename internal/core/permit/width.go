@@ -38,13 +38,17 @@ func fill(message *wire.SponsorMessage) {
 }
 
 func (w *width) take(now time.Duration, answer *wire.SponsorMessage) {
+	// One that was only overtaken comes late.
+	padded := len(answer.Padding) > 0
+	if padded {
+		w.lost = 0
+	}
 	if w.awaited == 0 || answer.Number < w.awaited {
 		return
 	}
 	w.awaited = 0
 	w.nextAt = now + touchEvery
-	if len(answer.Padding) > 0 {
-		w.lost = 0
+	if padded {
 		return
 	}
 	w.lost++

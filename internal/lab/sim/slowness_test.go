@@ -114,6 +114,26 @@ func TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime(t *testing.T) {
 	}
 }
 
+// A known issue. With stalls of 1.2 s an election takes up to 9 s, and a commit up to 3.4.
+func TestAtSomeMomentsAStarvedCellStillFailsOverLate(t *testing.T) {
+	await := knownLate(t, 5*time.Second)
+	for seed := range uint64(14) {
+		for _, lost := range [][]string{{"A1"}, {"A1", "A2"}} {
+			scriptIn(t, plainShape(), seed+1, func(s scene) {
+				s.runFor(10*time.Second + time.Duration(seed)*200*time.Millisecond)
+				owner, _ := s.owner("A2", 0)
+				waiter := s.waiter("C2")
+				s.starve(1200 * time.Millisecond)
+				owner.die()
+				for _, site := range s.at(lost...) {
+					site.crash()
+				}
+				await(s, grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+			})
+		}
+	}
+}
+
 // starve has every node run for half a second between stalls, each at its own times. The stalls grow to their length.
 func (s scene) starve(stall time.Duration) {
 	began := s.now
