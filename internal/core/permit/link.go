@@ -97,17 +97,6 @@ func (l *link) latestOf(counts func(*held) bool) *held {
 	return nil
 }
 
-// grantedUntil is when the last of its permits runs out.
-func (l *link) grantedUntil() time.Duration {
-	until := longAgo
-	for _, p := range l.permits {
-		if p.state == granted {
-			until = max(until, p.ends)
-		}
-	}
-	return until
-}
-
 // prune drops the permits that can confirm nothing more, and hold back none that can.
 func (l *link) prune(now time.Duration) {
 	for len(l.permits) > 1 && l.permits[0].state != underWay {
