@@ -20,7 +20,7 @@ func (n *Node) openPeers() (err error) {
 		Addr:    bindAddr(n.Config.Listen.PeerAddr, n.Site.PeerAddr),
 		Keyring: n.keyring,
 		// Search is shed first, and its stand-ins would be as slow as the members that they replace.
-		PutsOff:    func(lane transport.Lane) bool { return lane == transport.LaneSearch && threads.Strain().Swamped() },
+		Swamped:    func() bool { return threads.Strain().Swamped() },
 		QueueBytes: int(budget.Bytes(budget.Transport)),
 		Membership: n.membership,
 		Topology:   n.Topology,

@@ -96,8 +96,9 @@ func (l *link) open(packet packet, from netip.Addr) ([]byte, verdict) {
 	}
 	// This node has probably restarted, and the sender cannot know. Anyone could have sent the
 	// packet, so it earns only a handshake with the real site, and rarely if there are keys already.
-	if !l.busy && (len(ks.known) == 0 || time.Since(ks.installed) > settleTime && l.transport.rekeys.Allow()) {
-		l.rekey()
+	if len(ks.known) == 0 || !l.busy && time.Since(ks.installed) > settleTime && l.transport.rekeys.Allow() {
+		ks.stale = true
+		l.advance()
 	}
 	return nil, unknownKey
 }

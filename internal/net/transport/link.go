@@ -1,24 +1,10 @@
 package transport
 
 import (
-	"cmp"
-	"errors"
-	"math/rand/v2"
 	"slices"
-	"syscall"
 	"time"
 
 	"example.com/kestrel/internal/net/socket"
-)
-
-// After a dial, the next one waits for a pause that doubles from the least to the most until a
-// connection works.
-const (
-	leastRedialPause = 25 * time.Millisecond
-	mostRedialPause  = 500 * time.Millisecond
-	// A link that has long been failing, and has nothing to send, waits up to this much more. When
-	// a region returns, its thousands of kept connections then do not all shake hands at once.
-	idleRedialSpread = 15 * time.Second
 )
 
 // link is one lane to one site: a queue, and the connections that come and go beneath it.
@@ -42,6 +28,8 @@ type link struct {
 	pause                                time.Duration
 	nextDial, nextIdleDial, failingSince time.Time
 	failing                              bool
+	// changed wakes a dialler that waits.
+	changed chan struct{}
 }
 
 func (l *link) send(m message) bool {
@@ -88,6 +76,12 @@ func (l *link) advance() {
 	} else if !l.busy && l.needsDial() {
 		l.busy = l.transport.spawn(l.dialLoop)
 	}
+	if l.current == nil && l.busy {
+		select {
+		case l.changed <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (l *link) wakeAll() {
@@ -96,76 +90,6 @@ func (l *link) wakeAll() {
 	for _, s := range l.streams {
 		s.wake()
 	}
-}
-
-func (l *link) needsDial() bool {
-	wanted := len(l.waiting) > 0 || l.keepers > 0 || l.padding > 0
-	if l.lane == LaneDatagram {
-		return l.peer.keys.stale || wanted && l.peer.keys.sending == nil
-	}
-	return wanted && l.current == nil
-}
-
-func (l *link) dialLoop() {
-	for {
-		l.mu.Lock()
-		l.busy = l.needsDial() && l.transport.ctx.Err() == nil
-		needed, wait := l.busy, time.Until(l.nextDial)
-		if l.failing && len(l.waiting) == 0 {
-			wait = max(wait, min(time.Until(l.nextIdleDial), mostRedialPause/5))
-		}
-		l.mu.Unlock()
-		if !needed {
-			return
-		}
-		if putsOff := l.transport.options.PutsOff; putsOff != nil && putsOff(l.lane) {
-			wait = mostRedialPause
-		}
-		if wait > 0 {
-			select {
-			case <-l.transport.ctx.Done():
-			case <-time.After(wait):
-			}
-			continue
-		}
-		err := l.dial()
-		l.dialled(err)
-		switch {
-		case !errors.Is(err, syscall.ECONNREFUSED):
-		case l.lane == LaneLog:
-			l.transport.deliver(l.peer.name, l.lane, message{kind: KindGone})
-		case l.lane == LaneRequest:
-			l.transport.deliver(l.peer.name, l.lane, message{kind: KindRefused})
-		}
-	}
-}
-
-func (l *link) dialled(err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	// In TLS 1.3 a client's handshake succeeds before the server has judged its certificate, so
-	// only the peer's greeting ends the back-off.
-	l.pause = min(max(2*l.pause, leastRedialPause), mostRedialPause)
-	l.nextDial = time.Now().Add(l.pause)
-	if err == nil {
-		l.failing, l.failingSince = false, time.Time{}
-		return
-	}
-	l.transport.dialFailures.Add(1)
-	l.nextIdleDial = time.Now().Add(rand.N(min(time.Since(cmp.Or(l.failingSince, time.Now())), idleRedialSpread) + 1))
-	l.failingSince = cmp.Or(l.failingSince, time.Now())
-	if l.current == nil {
-		l.transport.abandoned.Add(uint64(len(l.waiting)))
-		l.release(l.take(nil))
-		l.padding, l.warming = 0, 0
-	}
-	if l.lane == LaneDatagram {
-		l.peer.keys.stale = false
-	}
-	if !l.failing && l.transport.ctx.Err() == nil {
-		l.transport.logDialFailure(l, err)
-	}
-	l.failing = true
 }
 
 // adopt starts to serve a connection whose handshake is done, unless it is no longer needed.

@@ -45,8 +45,8 @@ type Options struct {
 	Log      *slog.Logger
 	// QueueBytes bounds the messages that wait on each lane. Zero chooses the default.
 	QueueBytes int
-	// PutsOff, if set, reports whether new connections of a lane must wait for now.
-	PutsOff func(Lane) bool
+	// Swamped, if set, reports whether to put off search's dials, and those for which no message waits.
+	Swamped func() bool
 }
 
 // Transport is the Network of a real node. It is also a Prometheus collector.
@@ -64,6 +64,8 @@ type Transport struct {
 	local    [laneCount]queue
 	queued   [laneCount]laneTotal
 	pacer    pacer
+	// idleDials has an element for each dial under way that no message waits for.
+	idleDials chan struct{}
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter
@@ -97,12 +99,13 @@ type peer struct {
 // Listen binds the peer port. Nothing is accepted until Start.
 func Listen(options Options) (*Transport, error) {
 	t := &Transport{
-		options:  options,
-		lookup:   socket.System.Lookup,
-		kept:     map[keeper][]*link{},
-		pacer:    pacer{turn: make(chan struct{}, 1)},
-		rekeys:   rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
-		warnings: rate.NewLimiter(rate.Every(warningInterval), warningBurst),
+		options:   options,
+		lookup:    socket.System.Lookup,
+		kept:      map[keeper][]*link{},
+		pacer:     pacer{turn: make(chan struct{}, 1)},
+		idleDials: make(chan struct{}, idleDials),
+		rekeys:    rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
+		warnings:  rate.NewLimiter(rate.Every(warningInterval), warningBurst),
 	}
 	if err := t.bind(); err != nil {
 		return nil, err
