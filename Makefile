@@ -3,7 +3,7 @@ PROTOS := $(shell find proto -name '*.proto' | sort)
 # A pooled message keeps its byte fields' memory, so none of these may have one.
 POOLED := Command Operation Write
 
-.PHONY: audit audit-short audit-program build fixture generate java-programs release
+.PHONY: audit audit-short audit-program build fixture generate java-programs next-format release
 
 # gRPC's debug pages use templates, for which the linker keeps every exported method.
 build:
@@ -13,6 +13,10 @@ build:
 GSON ?= /usr/share/java/gson.jar
 java-programs:
 	javac -Xlint:all,-path -Werror -encoding UTF-8 -cp $(GSON) -sourcepath java/src/main/java -d bin/java audit/actor/Member.java bench/languages/Writer.java
+
+# This checkout with a made-up next format, in bin/kestrel-next, to rehearse an upgrade with.
+next-format:
+	python3 cases/lib/nextformat.py bin/kestrel-next
 
 # Static archives and Debian packages, in dist/.
 release:
@@ -57,7 +61,8 @@ AUDIT_feeds := -seed 60 -rounds 8 -fleet 3,3,3 -pace 100ms -whole -feeds -backup
 AUDIT_languages = -seed 40 -rounds 3 $(SMALL) $(MEMBERS) -lasting -overlap 1 -faults dark-region -beside jvm-pause,sidecar-kill
 AUDIT_sidecars = -seed 41 -rounds 8 $(SMALL) $(MEMBERS) -overlap 3 -faults controller,pause,kill,dark-region,move-home -beside member,sidecar
 AUDIT_evacuation := -seed 50 -rounds 5 $(SMALL) -whole -overlap 2 -faults kill,pause,reboot,controller,dark-region,move-home -beside drain-region,retire-pool
-SHORT := evacuation languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience tenants feeds
+AUDIT_rollout = -seed 51 -rounds 8 $(SMALL) -whole -large 20 -overlap 2 -next $(CURDIR)/bin/kestrel-next -faults kill,pause,empty-disk,old-disk,controller,isolate-site,move-home -beside roll
+SHORT := evacuation rollout languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.5.0 0.4.0 0.3.0 greedy patience tenants feeds
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home
@@ -92,6 +97,7 @@ audit-program: build
 $(SHORT:%=audit-%) $(LONG:%=audit-%): audit-%: audit-program
 	bin/audit -binary $(CURDIR)/bin/kestrel $(AUDIT_$*)
 
+audit-rollout: next-format
 audit-languages audit-sidecars: java-programs
 audit-0.5.0 audit-0.4.0: audit-%: bin/released/%/kestrel
 audit-0.3.0 audit-0.2.0 audit-0.1.0: audit-%: bin/released/%/kestrel bin/released/0.3.0/kestrel

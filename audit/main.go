@@ -58,6 +58,7 @@ func run() error {
 	flag.BoolVar(&options.Small, "small", false, "five sites on loopback with brief faults, which needs no root")
 	flag.StringVar(&options.Binary, "binary", "", "the kestrel command; by default it is built from this checkout")
 	flag.StringVar(&options.From, "from", "", "the kestrel command of an earlier release: start on it, and upgrade under load")
+	flag.StringVar(&options.Next, "next", "", "the kestrel command of a release with a newer format: roll it out, and turn that on halfway")
 	flag.StringVar(&options.OldActor, "old-actor", "", "the audit program of an earlier release: its actors, with its client library, replace half of these")
 	flag.BoolVar(&options.Whole, "whole", false, "also create records with values, ask for bundles, use a key space and drain to a successor")
 	flag.BoolVar(&options.Quotas, "quotas", false, "add a tenant that presses against its quota, and put the records that fail over above theirs")
@@ -109,6 +110,9 @@ func run() error {
 	for _, name := range slices.Concat(options.Faults, options.Beside) {
 		if !slices.Contains(chaos.Names(), name) {
 			return fmt.Errorf("there is no fault %q", name)
+		}
+		if name == "roll" && options.Next == "" {
+			return errors.New("the fault roll needs -next")
 		}
 		if options.Java == "" && slices.Contains([]string{"member", "sidecar", "sidecar-kill", "jvm-pause"}, name) {
 			return fmt.Errorf("the fault %s needs -java", name)

@@ -75,7 +75,7 @@ func (x StatusResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StatusResponse_Health.Descriptor instead.
 func (StatusResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type RegionStatus_Heirs int32
@@ -131,7 +131,7 @@ func (x RegionStatus_Heirs) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionStatus_Heirs.Descriptor instead.
 func (RegionStatus_Heirs) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type SiteStatus_Reach int32
@@ -181,7 +181,7 @@ func (x SiteStatus_Reach) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Reach.Descriptor instead.
 func (SiteStatus_Reach) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type SiteStatus_Duty int32
@@ -230,7 +230,7 @@ func (x SiteStatus_Duty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Duty.Descriptor instead.
 func (SiteStatus_Duty) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 1}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 1}
 }
 
 type SiteStatus_Path int32
@@ -283,7 +283,7 @@ func (x SiteStatus_Path) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Path.Descriptor instead.
 func (SiteStatus_Path) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 2}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 2}
 }
 
 type GroupStatus_Kind int32
@@ -335,7 +335,61 @@ func (x GroupStatus_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupStatus_Kind.Descriptor instead.
 func (GroupStatus_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 0}
+}
+
+type FinishUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only check that it can be done.
+	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Go ahead without the sites that do not answer, if every group has a majority among the others.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FinishUpgradeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *FinishUpgradeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type VouchSiteRequest struct {
@@ -347,7 +401,7 @@ type VouchSiteRequest struct {
 
 func (x *VouchSiteRequest) Reset() {
 	*x = VouchSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +413,7 @@ func (x *VouchSiteRequest) String() string {
 func (*VouchSiteRequest) ProtoMessage() {}
 
 func (x *VouchSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +426,7 @@ func (x *VouchSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchSiteRequest.ProtoReflect.Descriptor instead.
 func (*VouchSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *VouchSiteRequest) GetSite() string {
@@ -395,7 +449,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +461,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +474,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Progress) GetDone() bool {
@@ -458,7 +512,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +524,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +537,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatusRequest) GetRegion() string {
@@ -527,17 +581,19 @@ type StatusResponse struct {
 	// The same events as in failovers, as sentences.
 	Incidents []*Incident `protobuf:"bytes,10,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// The latest few, newest first.
-	Failovers     []*Failover    `protobuf:"bytes,11,rep,name=failovers,proto3" json:"failovers,omitempty"`
-	Pools         []*PoolStatus  `protobuf:"bytes,12,rep,name=pools,proto3" json:"pools,omitempty"`
-	Quotas        []*QuotaStatus `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
-	Stop          *StopVerdict   `protobuf:"bytes,120,opt,name=stop,proto3" json:"stop,omitempty"`
+	Failovers []*Failover    `protobuf:"bytes,11,rep,name=failovers,proto3" json:"failovers,omitempty"`
+	Pools     []*PoolStatus  `protobuf:"bytes,12,rep,name=pools,proto3" json:"pools,omitempty"`
+	Quotas    []*QuotaStatus `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Stop      *StopVerdict   `protobuf:"bytes,120,opt,name=stop,proto3" json:"stop,omitempty"`
+	// The format in which the fleet writes and talks.
+	Format        uint32 `protobuf:"varint,121,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +605,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +618,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -663,6 +719,13 @@ func (x *StatusResponse) GetStop() *StopVerdict {
 	return nil
 }
 
+func (x *StatusResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // StopVerdict holds for the moment of the look. It reserves nothing.
 type StopVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -675,7 +738,7 @@ type StopVerdict struct {
 
 func (x *StopVerdict) Reset() {
 	*x = StopVerdict{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +750,7 @@ func (x *StopVerdict) String() string {
 func (*StopVerdict) ProtoMessage() {}
 
 func (x *StopVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +763,7 @@ func (x *StopVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVerdict.ProtoReflect.Descriptor instead.
 func (*StopVerdict) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopVerdict) GetSafe() bool {
@@ -741,7 +804,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +816,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +829,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -853,14 +916,16 @@ type SiteStatus struct {
 	// What fails between this site and the one that looked, although something else passes.
 	Path SiteStatus_Path `protobuf:"varint,8,opt,name=path,proto3,enum=kestrel.v1.SiteStatus_Path" json:"path,omitempty"`
 	// Where its node serves clients.
-	Addr          string `protobuf:"bytes,15,opt,name=addr,proto3" json:"addr,omitempty"`
+	Addr string `protobuf:"bytes,15,opt,name=addr,proto3" json:"addr,omitempty"`
+	// The newest format that its release reads. Set only if the site itself answered.
+	NewestFormat  uint32 `protobuf:"varint,120,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +937,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +950,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -951,6 +1016,13 @@ func (x *SiteStatus) GetAddr() string {
 	return ""
 }
 
+func (x *SiteStatus) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -988,7 +1060,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1072,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1085,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1161,7 +1233,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1245,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1258,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Incident) GetSeenAt() string {
@@ -1222,7 +1294,7 @@ type FailoversRequest struct {
 
 func (x *FailoversRequest) Reset() {
 	*x = FailoversRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1306,7 @@ func (x *FailoversRequest) String() string {
 func (*FailoversRequest) ProtoMessage() {}
 
 func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1319,7 @@ func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
 func (*FailoversRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FailoversRequest) GetLimit() uint32 {
@@ -1276,7 +1348,7 @@ type FailoversResponse struct {
 
 func (x *FailoversResponse) Reset() {
 	*x = FailoversResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1360,7 @@ func (x *FailoversResponse) String() string {
 func (*FailoversResponse) ProtoMessage() {}
 
 func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1373,7 @@ func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
 func (*FailoversResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FailoversResponse) GetFailovers() []*Failover {
@@ -1346,7 +1418,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1430,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1443,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Failover) GetAt() string {
@@ -1459,7 +1531,7 @@ type ControllersRequest struct {
 
 func (x *ControllersRequest) Reset() {
 	*x = ControllersRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1543,7 @@ func (x *ControllersRequest) String() string {
 func (*ControllersRequest) ProtoMessage() {}
 
 func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1556,7 @@ func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersRequest.ProtoReflect.Descriptor instead.
 func (*ControllersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type ControllersResponse struct {
@@ -1500,7 +1572,7 @@ type ControllersResponse struct {
 
 func (x *ControllersResponse) Reset() {
 	*x = ControllersResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1584,7 @@ func (x *ControllersResponse) String() string {
 func (*ControllersResponse) ProtoMessage() {}
 
 func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1597,7 @@ func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersResponse.ProtoReflect.Descriptor instead.
 func (*ControllersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControllersResponse) GetControllers() []*ControllerStatus {
@@ -1566,7 +1638,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1650,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1663,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1665,7 +1737,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1749,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1762,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -1742,7 +1814,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1826,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1839,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Quota) GetPrefix() string {
@@ -1803,7 +1875,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1887,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1900,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -1861,7 +1933,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1945,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1958,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QuotaStatus) GetQuota() *Quota {
@@ -1945,7 +2017,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2029,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2042,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -2005,7 +2077,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2089,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2102,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -2061,7 +2133,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2145,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2158,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -2123,7 +2195,7 @@ type DrainRegionRequest struct {
 
 func (x *DrainRegionRequest) Reset() {
 	*x = DrainRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2207,7 @@ func (x *DrainRegionRequest) String() string {
 func (*DrainRegionRequest) ProtoMessage() {}
 
 func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2220,7 @@ func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRegionRequest.ProtoReflect.Descriptor instead.
 func (*DrainRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainRegionRequest) GetRegion() string {
@@ -2185,7 +2257,7 @@ type RetirePoolRequest struct {
 
 func (x *RetirePoolRequest) Reset() {
 	*x = RetirePoolRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2269,7 @@ func (x *RetirePoolRequest) String() string {
 func (*RetirePoolRequest) ProtoMessage() {}
 
 func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2282,7 @@ func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirePoolRequest.ProtoReflect.Descriptor instead.
 func (*RetirePoolRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetirePoolRequest) GetPool() string {
@@ -2249,7 +2321,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2333,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2346,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -2320,7 +2392,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2404,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2417,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -2389,7 +2461,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2473,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2486,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -2449,7 +2521,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2533,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2546,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -2502,7 +2574,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2586,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2599,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -2555,7 +2627,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2639,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2652,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -2602,7 +2674,10 @@ var File_kestrel_v1_admin_proto protoreflect.FileDescriptor
 const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16kestrel/v1/admin.proto\x12\n" +
-	"kestrel.v1\"&\n" +
+	"kestrel.v1\"E\n" +
+	"\x14FinishUpgradeRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"&\n" +
 	"\x10VouchSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"R\n" +
 	"\bProgress\x12\x12\n" +
@@ -2612,7 +2687,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04stop\x18x \x03(\tR\x04stop\x12\x18\n" +
-	"\arestart\x18y \x01(\bR\arestart\"\xa2\x05\n" +
+	"\arestart\x18y \x01(\bR\arestart\"\xba\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x129\n" +
@@ -2628,7 +2703,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\tfailovers\x18\v \x03(\v2\x14.kestrel.v1.FailoverR\tfailovers\x12,\n" +
 	"\x05pools\x18\f \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\x120\n" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x17.kestrel.v1.QuotaStatusR\x06quotas\x12+\n" +
-	"\x04stop\x18x \x01(\v2\x17.kestrel.v1.StopVerdictR\x04stop\"E\n" +
+	"\x04stop\x18x \x01(\v2\x17.kestrel.v1.StopVerdictR\x04stop\x12\x16\n" +
+	"\x06format\x18y \x01(\rR\x06format\"E\n" +
 	"\x06Health\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aHEALTHY\x10\x01\x12\f\n" +
@@ -2653,7 +2729,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\v\n" +
 	"\aDELAYED\x10\x02\x12\v\n" +
-	"\aLACKING\x10\x03\"\xca\x03\n" +
+	"\aLACKING\x10\x03\"\xef\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -2664,7 +2740,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x03bbr\x18\x06 \x01(\bH\x00R\x03bbr\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12/\n" +
 	"\x04path\x18\b \x01(\x0e2\x1b.kestrel.v1.SiteStatus.PathR\x04path\x12\x12\n" +
-	"\x04addr\x18\x0f \x01(\tR\x04addr\"(\n" +
+	"\x04addr\x18\x0f \x01(\tR\x04addr\x12#\n" +
+	"\rnewest_format\x18x \x01(\rR\fnewestFormat\"(\n" +
 	"\x05Reach\x12\v\n" +
 	"\aUNASKED\x10\x00\x12\x06\n" +
 	"\x02UP\x10\x01\x12\n" +
@@ -2816,7 +2893,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"6\n" +
 	"\x10MoveHomeResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to2\xd2\a\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to2\x9b\b\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12H\n" +
 	"\tFailovers\x12\x1c.kestrel.v1.FailoversRequest\x1a\x1d.kestrel.v1.FailoversResponse\x12N\n" +
@@ -2833,7 +2910,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"GrowRegion\x12\x1d.kestrel.v1.GrowRegionRequest\x1a\x14.kestrel.v1.Progress\x12E\n" +
 	"\bMoveHome\x12\x1b.kestrel.v1.MoveHomeRequest\x1a\x1c.kestrel.v1.MoveHomeResponse\x12?\n" +
-	"\tVouchSite\x12\x1c.kestrel.v1.VouchSiteRequest\x1a\x14.kestrel.v1.Progress\x12=\n" +
+	"\tVouchSite\x12\x1c.kestrel.v1.VouchSiteRequest\x1a\x14.kestrel.v1.Progress\x12G\n" +
+	"\rFinishUpgrade\x12 .kestrel.v1.FinishUpgradeRequest\x1a\x14.kestrel.v1.Progress\x12=\n" +
 	"\bSetQuota\x12\x1b.kestrel.v1.SetQuotaRequest\x1a\x14.kestrel.v1.ProgressB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
 
 var (
@@ -2849,7 +2927,7 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),    // 0: kestrel.v1.StatusResponse.Health
 	(RegionStatus_Heirs)(0),       // 1: kestrel.v1.RegionStatus.Heirs
@@ -2857,87 +2935,90 @@ var file_kestrel_v1_admin_proto_goTypes = []any{
 	(SiteStatus_Duty)(0),          // 3: kestrel.v1.SiteStatus.Duty
 	(SiteStatus_Path)(0),          // 4: kestrel.v1.SiteStatus.Path
 	(GroupStatus_Kind)(0),         // 5: kestrel.v1.GroupStatus.Kind
-	(*VouchSiteRequest)(nil),      // 6: kestrel.v1.VouchSiteRequest
-	(*Progress)(nil),              // 7: kestrel.v1.Progress
-	(*StatusRequest)(nil),         // 8: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 9: kestrel.v1.StatusResponse
-	(*StopVerdict)(nil),           // 10: kestrel.v1.StopVerdict
-	(*RegionStatus)(nil),          // 11: kestrel.v1.RegionStatus
-	(*SiteStatus)(nil),            // 12: kestrel.v1.SiteStatus
-	(*GroupStatus)(nil),           // 13: kestrel.v1.GroupStatus
-	(*Incident)(nil),              // 14: kestrel.v1.Incident
-	(*FailoversRequest)(nil),      // 15: kestrel.v1.FailoversRequest
-	(*FailoversResponse)(nil),     // 16: kestrel.v1.FailoversResponse
-	(*Failover)(nil),              // 17: kestrel.v1.Failover
-	(*ControllersRequest)(nil),    // 18: kestrel.v1.ControllersRequest
-	(*ControllersResponse)(nil),   // 19: kestrel.v1.ControllersResponse
-	(*ControllerStatus)(nil),      // 20: kestrel.v1.ControllerStatus
-	(*PoolStatus)(nil),            // 21: kestrel.v1.PoolStatus
-	(*Quota)(nil),                 // 22: kestrel.v1.Quota
-	(*SetQuotaRequest)(nil),       // 23: kestrel.v1.SetQuotaRequest
-	(*QuotaStatus)(nil),           // 24: kestrel.v1.QuotaStatus
-	(*ApplyTopologyRequest)(nil),  // 25: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil), // 26: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),      // 27: kestrel.v1.DrainSiteRequest
-	(*DrainRegionRequest)(nil),    // 28: kestrel.v1.DrainRegionRequest
-	(*RetirePoolRequest)(nil),     // 29: kestrel.v1.RetirePoolRequest
-	(*RetireSiteRequest)(nil),     // 30: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),   // 31: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),        // 32: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),     // 33: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),       // 34: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),      // 35: kestrel.v1.MoveHomeResponse
+	(*FinishUpgradeRequest)(nil),  // 6: kestrel.v1.FinishUpgradeRequest
+	(*VouchSiteRequest)(nil),      // 7: kestrel.v1.VouchSiteRequest
+	(*Progress)(nil),              // 8: kestrel.v1.Progress
+	(*StatusRequest)(nil),         // 9: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),        // 10: kestrel.v1.StatusResponse
+	(*StopVerdict)(nil),           // 11: kestrel.v1.StopVerdict
+	(*RegionStatus)(nil),          // 12: kestrel.v1.RegionStatus
+	(*SiteStatus)(nil),            // 13: kestrel.v1.SiteStatus
+	(*GroupStatus)(nil),           // 14: kestrel.v1.GroupStatus
+	(*Incident)(nil),              // 15: kestrel.v1.Incident
+	(*FailoversRequest)(nil),      // 16: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),     // 17: kestrel.v1.FailoversResponse
+	(*Failover)(nil),              // 18: kestrel.v1.Failover
+	(*ControllersRequest)(nil),    // 19: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),   // 20: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),      // 21: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),            // 22: kestrel.v1.PoolStatus
+	(*Quota)(nil),                 // 23: kestrel.v1.Quota
+	(*SetQuotaRequest)(nil),       // 24: kestrel.v1.SetQuotaRequest
+	(*QuotaStatus)(nil),           // 25: kestrel.v1.QuotaStatus
+	(*ApplyTopologyRequest)(nil),  // 26: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil), // 27: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),      // 28: kestrel.v1.DrainSiteRequest
+	(*DrainRegionRequest)(nil),    // 29: kestrel.v1.DrainRegionRequest
+	(*RetirePoolRequest)(nil),     // 30: kestrel.v1.RetirePoolRequest
+	(*RetireSiteRequest)(nil),     // 31: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),   // 32: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),        // 33: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),     // 34: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),       // 35: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),      // 36: kestrel.v1.MoveHomeResponse
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
-	11, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
-	13, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
-	14, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
-	17, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
-	21, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
-	24, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
-	10, // 7: kestrel.v1.StatusResponse.stop:type_name -> kestrel.v1.StopVerdict
-	12, // 8: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
+	12, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
+	14, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
+	15, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
+	18, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
+	22, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
+	25, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
+	11, // 7: kestrel.v1.StatusResponse.stop:type_name -> kestrel.v1.StopVerdict
+	13, // 8: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
 	1,  // 9: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
 	2,  // 10: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
 	3,  // 11: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
 	4,  // 12: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
 	5,  // 13: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	17, // 14: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
-	20, // 15: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
-	21, // 16: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
-	22, // 17: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
-	22, // 18: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
-	8,  // 19: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	15, // 20: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	18, // 21: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	25, // 22: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	27, // 23: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	28, // 24: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
-	29, // 25: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
-	30, // 26: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	31, // 27: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	32, // 28: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	33, // 29: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	34, // 30: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	6,  // 31: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
-	23, // 32: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
-	9,  // 33: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	16, // 34: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	19, // 35: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	26, // 36: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	7,  // 37: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	7,  // 38: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
-	7,  // 39: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
-	7,  // 40: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	7,  // 41: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	7,  // 42: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	7,  // 43: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	35, // 44: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	7,  // 45: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
-	7,  // 46: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
-	33, // [33:47] is the sub-list for method output_type
-	19, // [19:33] is the sub-list for method input_type
+	18, // 14: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	21, // 15: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	22, // 16: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	23, // 17: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
+	23, // 18: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
+	9,  // 19: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	16, // 20: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	19, // 21: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	26, // 22: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	28, // 23: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	29, // 24: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
+	30, // 25: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
+	31, // 26: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	32, // 27: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	33, // 28: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	34, // 29: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	35, // 30: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	7,  // 31: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	6,  // 32: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
+	24, // 33: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
+	10, // 34: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	17, // 35: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	20, // 36: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	27, // 37: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	8,  // 38: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	8,  // 39: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
+	8,  // 40: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
+	8,  // 41: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	8,  // 42: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	8,  // 43: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	8,  // 44: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	36, // 45: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	8,  // 46: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	8,  // 47: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
+	8,  // 48: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2948,15 +3029,15 @@ func file_kestrel_v1_admin_proto_init() {
 	if File_kestrel_v1_admin_proto != nil {
 		return
 	}
-	file_kestrel_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
-	file_kestrel_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,7 @@ const (
 	Admin_GrowRegion_FullMethodName    = "/kestrel.v1.Admin/GrowRegion"
 	Admin_MoveHome_FullMethodName      = "/kestrel.v1.Admin/MoveHome"
 	Admin_VouchSite_FullMethodName     = "/kestrel.v1.Admin/VouchSite"
+	Admin_FinishUpgrade_FullMethodName = "/kestrel.v1.Admin/FinishUpgrade"
 	Admin_SetQuota_FullMethodName      = "/kestrel.v1.Admin/SetQuota"
 )
 
@@ -72,6 +73,8 @@ type AdminClient interface {
 	// VouchSite says that a rebooted site's disk is the one that it last wrote, so that its replicas count
 	// towards a bare majority. If that is not so, saved writes can be lost.
 	VouchSite(ctx context.Context, in *VouchSiteRequest, opts ...grpc.CallOption) (*Progress, error)
+	// FinishUpgrade turns on the newest format, once every site reads it. Earlier releases can then run nowhere.
+	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*Progress, error)
 	// SetQuota sets or removes the quota of a prefix. It is done once every cell enforces that.
 	SetQuota(ctx context.Context, in *SetQuotaRequest, opts ...grpc.CallOption) (*Progress, error)
 }
@@ -214,6 +217,16 @@ func (c *adminClient) VouchSite(ctx context.Context, in *VouchSiteRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_FinishUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) SetQuota(ctx context.Context, in *SetQuotaRequest, opts ...grpc.CallOption) (*Progress, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Progress)
@@ -259,6 +272,8 @@ type AdminServer interface {
 	// VouchSite says that a rebooted site's disk is the one that it last wrote, so that its replicas count
 	// towards a bare majority. If that is not so, saved writes can be lost.
 	VouchSite(context.Context, *VouchSiteRequest) (*Progress, error)
+	// FinishUpgrade turns on the newest format, once every site reads it. Earlier releases can then run nowhere.
+	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*Progress, error)
 	// SetQuota sets or removes the quota of a prefix. It is done once every cell enforces that.
 	SetQuota(context.Context, *SetQuotaRequest) (*Progress, error)
 	mustEmbedUnimplementedAdminServer()
@@ -309,6 +324,9 @@ func (UnimplementedAdminServer) MoveHome(context.Context, *MoveHomeRequest) (*Mo
 }
 func (UnimplementedAdminServer) VouchSite(context.Context, *VouchSiteRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method VouchSite not implemented")
+}
+func (UnimplementedAdminServer) FinishUpgrade(context.Context, *FinishUpgradeRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishUpgrade not implemented")
 }
 func (UnimplementedAdminServer) SetQuota(context.Context, *SetQuotaRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetQuota not implemented")
@@ -568,6 +586,24 @@ func _Admin_VouchSite_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinishUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinishUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinishUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinishUpgrade(ctx, req.(*FinishUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_SetQuota_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetQuotaRequest)
 	if err := dec(in); err != nil {
@@ -644,6 +680,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VouchSite",
 			Handler:    _Admin_VouchSite_Handler,
+		},
+		{
+			MethodName: "FinishUpgrade",
+			Handler:    _Admin_FinishUpgrade_Handler,
 		},
 		{
 			MethodName: "SetQuota",

@@ -49,6 +49,7 @@ var faults = map[string]struct {
 	"drain-site":      {1, false, (*round).drainSite},
 	"drain-region":    {0, false, (*round).drainRegion},
 	"retire-pool":     {0, false, (*round).retirePool},
+	"roll":            {0, false, (*round).roll},
 	"stutter":         {0, false, (*round).stutter},
 	"neighbour":       {0, true, (*round).stopNeighbour},
 	"follower-link":   {0, true, func(o *round) { o.cutOneLink(o.inLine(o.cell())[1:]) }},

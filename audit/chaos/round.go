@@ -101,6 +101,9 @@ func (r *run) round(number int, status *kestrelv1.StatusResponse) {
 			faults[r.Beside[i-count]].plan(o)
 		}
 	}
+	if r.Next != "" && number == r.Rounds/2 {
+		o.finishUpgrade()
+	}
 	r.say("round %d", number)
 	o.play(count + len(r.Beside))
 }

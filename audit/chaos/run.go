@@ -33,6 +33,8 @@ type Options struct {
 	Dir, Binary string
 	// From, unless empty, is an earlier release. The cluster starts on it, and is upgraded before the first round.
 	From string
+	// Next, unless empty, is a release with a newer format, which is turned on halfway through the rounds.
+	Next string
 	// OldActor, unless empty, is the audit of an earlier release. All actors start as its, and half stay so.
 	OldActor string
 	// ExcuseSilentHosts says that From makes no promise about hosts that fall silent.
@@ -113,6 +115,8 @@ type run struct {
 	twin   *launch.Cluster
 	reader actor.Reader
 	admin  kestrelv1.AdminClient
+	// upgraded says that every site runs the next release, and must go on doing so.
+	upgraded bool
 	// images are old copies of each site's disk.
 	images map[*launch.Site][]string
 	// errands are the operator's calls in progress.
@@ -293,6 +297,9 @@ func (r *run) exercise() {
 		r.awaitBalancing()
 	}
 	for round := 0; ; round++ {
+		if r.Next != "" && round == r.Rounds/2 {
+			r.rollOut()
+		}
 		status := r.awaitHealth()
 		if status == nil {
 			return

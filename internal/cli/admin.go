@@ -31,7 +31,7 @@ func adminCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(applyCommand(), drainSiteCommand(), retireSiteCommand(), retireRegionCommand(), addHomeCommand(), addSpaceCommand(), growCommand(), moveHomeCommand())
-	command.AddCommand(recoverCellCommand(), openHomeCommand(), vouchCommand(), quotaCommand(), retirePoolCommand())
+	command.AddCommand(recoverCellCommand(), openHomeCommand(), vouchCommand(), quotaCommand(), retirePoolCommand(), finishUpgradeCommand())
 	return command
 }
 

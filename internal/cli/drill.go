@@ -92,6 +92,9 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	if scenario.Name == "region-dark" {
 		flags.BoolVar(&o.Repair, "repair", false, "stay dark until every group has five voters again, and time that")
 	}
+	if scenario.Name == "rolling-upgrade" {
+		flags.StringVar(&o.Next, "next", "", "the `program` of the release to upgrade to (default: the same one)")
+	}
 	if scenario.HasTargets {
 		flags.BoolVar(&o.Targets, "targets", false, "fail if a target for throughput or latency is missed; give the drill idle cores")
 	}

@@ -114,7 +114,7 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 		fmt.Fprintln(out, "! "+warning)
 	}
 	if versions := overview.Versions(status.Regions); len(versions) == 1 {
-		fmt.Fprintf(out, "Release %s.\n", versions[0])
+		fmt.Fprintf(out, "Release %s. Format %d.\n", versions[0], status.Format)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer table.Flush()

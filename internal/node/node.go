@@ -35,6 +35,7 @@ var parts = []func(*Node) error{
 	(*Node).startHealth,
 	(*Node).startRoutes,
 	(*Node).startMaps,
+	(*Node).startFormat,
 	(*Node).startCertificates,
 
 	(*Node).startReplicas,
@@ -89,6 +90,7 @@ type Node struct {
 	origin     origin
 	mapped     mappedFleet
 	topology   atomic.Pointer[topology.Topology]
+	format     atomic.Uint32
 	drained    atomic.Pointer[map[string]bool]
 }
 
@@ -107,7 +109,8 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
-	if err := host.CheckFormat(cfg.DataDir); err != nil {
+	format, err := host.CheckFormat(cfg.DataDir)
+	if err != nil {
 		return err
 	}
 	stamp, err := inspectDisk(cfg)
@@ -131,6 +134,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 		disk: stamp.Disk, stamp: stamp, strangers: map[string]bool{},
 	}
 	n.SetTopology(fleet)
+	n.format.Store(uint32(format))
 	defer n.stop()
 	if err := n.openPeers(); err != nil {
 		return err

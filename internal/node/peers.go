@@ -23,6 +23,8 @@ func (n *Node) openPeers() (err error) {
 		Swamped:    func() bool { return threads.Strain().Swamped() },
 		QueueBytes: int(budget.Bytes(budget.Transport)),
 		Membership: n.membership,
+		Formats:    n.formats,
+		Outdated:   func(format uint32) { n.Fail(outdated(format)) },
 		Topology:   n.Topology,
 		Log:        n.Log,
 	})

@@ -217,7 +217,9 @@ type Map struct {
 	// In the root's map.
 	Quotas *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	// In the root's map of a cluster that 0.6.0 or later has founded: one for each first group but the root.
-	Charters      []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
+	Charters []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
+	// In the root's map: the replica.Format that the fleet has turned on. Zero stands for that of release 0.6.0.
+	Format        uint32 `protobuf:"varint,120,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Map) GetCharters() []*Charter {
 		return x.Charters
 	}
 	return nil
+}
+
+func (x *Map) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // Charter names the disks on which one of a cluster's first groups is founded. It is written once.
@@ -1088,8 +1097,10 @@ type Change struct {
 	Cells         []uint64      `protobuf:"varint,60,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	ListsAllCells bool          `protobuf:"varint,61,opt,name=lists_all_cells,json=listsAllCells,proto3" json:"lists_all_cells,omitempty"`
 	// Replaces the map's.
-	Quotas        *Quotas    `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
-	Charters      []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
+	Quotas   *Quotas    `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Charters []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
+	// Never lowers the map's.
+	Format        uint32 `protobuf:"varint,120,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,6 +1287,13 @@ func (x *Change) GetCharters() []*Charter {
 		return x.Charters
 	}
 	return nil
+}
+
+func (x *Change) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type ChangeResult struct {
@@ -1694,7 +1712,9 @@ type Probe struct {
 	// Asks the site to probe this group's sites in its turn. The echo has the status of the best replica.
 	Inspect *Quorum `protobuf:"bytes,20,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	// Asks which groups the site has replicas of.
-	Groups        bool `protobuf:"varint,41,opt,name=groups,proto3" json:"groups,omitempty"`
+	Groups bool `protobuf:"varint,41,opt,name=groups,proto3" json:"groups,omitempty"`
+	// Asks the site to probe these in its turn, for Echo.formats.
+	FormatsOf     []string `protobuf:"bytes,120,rep,name=formats_of,json=formatsOf,proto3" json:"formats_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1778,6 +1798,13 @@ func (x *Probe) GetGroups() bool {
 	return false
 }
 
+func (x *Probe) GetFormatsOf() []string {
+	if x != nil {
+		return x.FormatsOf
+	}
+	return nil
+}
+
 type Echo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1793,7 +1820,11 @@ type Echo struct {
 	// The sites that answered an inspection.
 	Heard []string `protobuf:"bytes,20,rep,name=heard,proto3" json:"heard,omitempty"`
 	// The groups of which it has a replica with state, or one that is still opening.
-	Groups        []uint64 `protobuf:"varint,41,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Groups []uint64 `protobuf:"varint,41,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The newest replica.Format that its release reads.
+	NewestFormat uint32 `protobuf:"varint,120,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// That of each of Probe.formats_of, or zero if it did not answer.
+	Formats       []uint32 `protobuf:"varint,121,rep,packed,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1887,6 +1918,20 @@ func (x *Echo) GetHeard() []string {
 func (x *Echo) GetGroups() []uint64 {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Echo) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
+func (x *Echo) GetFormats() []uint32 {
+	if x != nil {
+		return x.Formats
 	}
 	return nil
 }
@@ -2062,7 +2107,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\x1a\x10wire/quota.proto\"\xcf\x06\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\x1a\x10wire/quota.proto\"\xe7\x06\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -2086,7 +2131,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05cells\x18< \x03(\x04R\x05cells\x12&\n" +
 	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x121\n" +
-	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"5\n" +
+	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bcharters\x12\x16\n" +
+	"\x06format\x18x \x01(\rR\x06formatJ\x04\b)\x10*\"5\n" +
 	"\aCharter\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05disks\x18\x02 \x03(\x06R\x05disks\"<\n" +
@@ -2156,7 +2202,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
 	"\arevised\x18\x03 \x01(\bR\arevised\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\"\xfc\x06\n" +
+	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\"\x94\a\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -2182,7 +2228,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05cells\x18< \x03(\x04R\x05cells\x12&\n" +
 	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x121\n" +
-	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bchartersJ\x04\b)\x10*\"\x88\x01\n" +
+	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bcharters\x12\x16\n" +
+	"\x06format\x18x \x01(\rR\x06formatJ\x04\b)\x10*\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
@@ -2232,7 +2279,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbf\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xde\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -2240,7 +2287,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
 	"\apadding\x18\x05 \x01(\fR\apadding\x12.\n" +
 	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\x12\x16\n" +
-	"\x06groups\x18) \x01(\bR\x06groups\"\xd0\x02\n" +
+	"\x06groups\x18) \x01(\bR\x06groups\x12\x1d\n" +
+	"\n" +
+	"formats_of\x18x \x03(\tR\tformatsOf\"\x8f\x03\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
@@ -2250,7 +2299,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +
 	"\x05heard\x18\x14 \x03(\tR\x05heard\x12\x16\n" +
-	"\x06groups\x18) \x03(\x04R\x06groups\x1aN\n" +
+	"\x06groups\x18) \x03(\x04R\x06groups\x12#\n" +
+	"\rnewest_format\x18x \x01(\rR\fnewestFormat\x12\x18\n" +
+	"\aformats\x18y \x03(\rR\aformats\x1aN\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x18\n" +

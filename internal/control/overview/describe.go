@@ -10,7 +10,7 @@ import (
 )
 
 func describe(s *survey) *kestrelv1.StatusResponse {
-	status := &kestrelv1.StatusResponse{Cluster: s.fleet.Cluster, Site: s.site}
+	status := &kestrelv1.StatusResponse{Cluster: s.fleet.Cluster, Site: s.site, Format: uint32(s.atlas.Format())}
 	homes := map[uint64][]string{}
 	for _, home := range s.atlas.Homes() {
 		homes[home.Group] = append(homes[home.Group], home.Name)
@@ -104,6 +104,7 @@ func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kes
 		case site == nil:
 		case echo != nil:
 			site.Reach, site.Bbr, site.Version = kestrelv1.SiteStatus_UP, &echo.Bbr, echo.Version
+			site.NewestFormat = echo.NewestFormat
 		case up:
 			site.Reach = kestrelv1.SiteStatus_UP
 		case site.Reach == kestrelv1.SiteStatus_UNASKED:

@@ -57,7 +57,7 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 	if cells == 0 || len(down) > 0 {
 		status.Health, status.SurvivesSites = kestrelv1.StatusResponse_UNAVAILABLE, -1
 	}
-	status.Warnings = slices.Concat(siteWarnings(status.Regions), groupWarnings(status.Groups))
+	status.Warnings = slices.Concat(siteWarnings(status.Regions), upgradeWarnings(status), groupWarnings(status.Groups))
 	degrade(status, roomWarnings(status.Groups)...)
 	degrade(status, pathWarnings(status)...)
 }
@@ -149,6 +149,25 @@ func siteWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
 	return warnings
 }
 
+func upgradeWarnings(status *kestrelv1.StatusResponse) []string {
+	answered, upgraded := 0, 0
+	for _, region := range status.Regions {
+		for _, site := range region.Sites {
+			if site.NewestFormat != 0 {
+				answered++
+			}
+			if site.NewestFormat > status.Format {
+				upgraded++
+			}
+		}
+	}
+	if upgraded == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("An upgrade is under way: a format newer than the fleet's %d is read by %d of the %s that answered. "+
+		"They can go back until admin finish-upgrade.", status.Format, upgraded, Count(answered, "site"))}
+}
+
 func groupWarnings(groups []*kestrelv1.GroupStatus) (warnings []string) {
 	var moving, stopped []string
 	for _, g := range groups {
@@ -195,7 +214,9 @@ func Count(number int, noun string) string {
 	return fmt.Sprintf("%d %ss", number, noun)
 }
 
-// list names the first few of many.
+// Some names the first few of many.
+func Some(names []string) string { return list(names) }
+
 func list(names []string) string {
 	const shown = 5
 	if len(names) > shown {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/shared/release"
 	"example.com/kestrel/internal/wire"
@@ -57,8 +58,10 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 		p.network.Send(from, transport.LaneDatagram, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
 	} else if probe.GetInspect() != nil {
 		go p.inspectFor(from, probe)
+	} else if len(probe.GetFormatsOf()) > 0 {
+		go p.askFormatsFor(from, probe)
 	} else if probe != nil {
-		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr, Version: p.version}
+		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr, Version: p.version, NewestFormat: uint32(replica.CurrentFormat)}
 		for _, status := range p.replicas() {
 			if status.Group == probe.Group {
 				echo.Status = status
@@ -120,7 +123,7 @@ func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.
 	answer, forget := p.await(probe)
 	defer forget()
 	timeout := probeTimeout
-	if probe.Inspect != nil {
+	if probe.Inspect != nil || len(probe.FormatsOf) > 0 {
 		timeout += inspectionTimeout
 	}
 	if !p.network.Send(site, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {

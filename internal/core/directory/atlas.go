@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -45,6 +46,11 @@ func (a Atlas) Root() *wire.Map { return a.Map(group.Root) }
 
 // Voters is how many voters the cluster's groups have, which is fixed when it is founded. It is zero without the root's map.
 func (a Atlas) Voters() int { return len(Quorum(a.Root(), group.Root).GetDesired()) }
+
+// Format is the one that the fleet has turned on, as far as the atlas knows.
+func (a Atlas) Format() replica.Format {
+	return max(replica.Format(a.Root().GetFormat()), replica.BaseFormat)
+}
 
 // Complete reports whether there is a map of the root and of each of its regions.
 func (a Atlas) Complete() bool {

@@ -41,6 +41,7 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		Sealed:     change.Seal,
 		LeastCells: max(old.LeastCells, change.LeastCells),
 		FenceFloor: max(old.FenceFloor, change.FenceFloor),
+		Format:     max(old.Format, change.Format),
 		Restored:   cmp.Or(change.Restored, old.Restored),
 		Retired:    upsert(old.Retired, change.Retired, (*wire.RetiredCell).GetGroup),
 

@@ -113,7 +113,7 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	}
 	r.table.takenAt = r.now
 	checkpoint := &wire.Checkpoint{
-		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat), Origin: r.appliedOrigin,
+		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(r.format), Origin: r.appliedOrigin,
 		HoldUs: Microseconds(r.hold.until - r.now - limits.MostHold),
 	}
 	keptAfter := min(r.logToKeep(), r.applied)

@@ -9,8 +9,11 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// Format says what a log entry means. Each entry names the format of the release that proposed it,
-// and keeps that meaning for ever, so replicas that apply it before and after an upgrade agree.
+// Format numbers all that nodes save and say to each other. Each log entry names one, and keeps that
+// meaning for ever, so replicas that apply it before and after an upgrade agree.
+//
+// A fleet stays in its format until an operator turns on the next. Until then a release must write and
+// send nothing that the previous one would misread. See "Formats" in docs/architecture.md.
 type Format uint32
 
 // The formats. A release that changes what an existing command does adds one.
@@ -30,7 +33,10 @@ const (
 	// Format060 has the changes of release 0.6.0.
 	Format060
 
-	// CurrentFormat is the one that this release writes, and the newest that it reads.
+	// BaseFormat is that of a fleet which has turned on no other. Groups are always founded in it, so that founders
+	// of different releases start from the same state.
+	BaseFormat = Format060
+	// CurrentFormat is the newest that this release reads and can write.
 	CurrentFormat = Format060
 )
 
@@ -40,7 +46,7 @@ var ErrNewerFormat = errors.New("a later release of Kestrel wrote this group's d
 
 // Versioned is a Machine with commands whose meaning differs between formats.
 type Versioned interface {
-	// SetFormat gives the format of the commands that are applied next.
+	// SetFormat gives the format of the commands that are applied next, and in which the state is saved.
 	SetFormat(format Format)
 }
 
@@ -70,13 +76,27 @@ func (r *Replica) readsEntries(entries []*raftpb.Entry) bool {
 	return r.halted == nil
 }
 
-// applyAs executes a proposal's command with the meaning that it has in its format.
-func applyAs(machine Machine, proposal *wire.Proposal, index uint64, wantAnswer bool) []byte {
-	if versioned, ok := machine.(Versioned); ok {
-		versioned.SetFormat(Format(proposal.Format))
+// advance raises the format of a group's state to that of its next entry, and returns the one in which to apply that.
+// Nodes hear of a new format at different times, and a state never goes back: entries of formats 6 7 6 are applied in 6 7 7.
+func (state *Format) advance(entry Format) Format {
+	*state = max(*state, entry, BaseFormat)
+	if entry < BaseFormat {
+		return entry
 	}
+	return *state
+}
+
+// applyAs executes a proposal's command on a state of some format, which it advances.
+func applyAs(machine Machine, state *Format, proposal *wire.Proposal, index uint64, wantAnswer bool) []byte {
+	setFormat(machine, state.advance(Format(proposal.Format)))
 	if dated, ok := machine.(Dated); ok {
 		dated.SetWallTime(proposal.AtMs)
 	}
 	return machine.Apply(index, proposal.Command, wantAnswer)
+}
+
+func setFormat(machine Machine, format Format) {
+	if versioned, ok := machine.(Versioned); ok {
+		versioned.SetFormat(format)
+	}
 }

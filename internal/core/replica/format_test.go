@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"pgregory.net/rapid"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -77,4 +79,28 @@ func TestADiskOfALaterFormatIsLeftUntouched(t *testing.T) {
 	_, err = New(l.core.Config, bulky{}, 0)
 	require.ErrorIs(t, err, ErrNewerFormat)
 	require.Empty(t, l.logged)
+}
+
+func TestAStateIsInTheNewestFormatOfItsLogAndNoNewer(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entries := rapid.SliceOf(rapid.SampledFrom([]Format{Format040, Format050, BaseFormat, BaseFormat + 1, BaseFormat + 2})).Draw(t, "entries")
+		var state Format
+		for i, entry := range entries {
+			applied := state.advance(entry)
+			require.Equal(t, max(slices.Max(entries[:i+1]), BaseFormat), state)
+			require.True(t, entry < BaseFormat && applied == entry || entry >= BaseFormat && applied == state)
+		}
+	})
+}
+
+func TestAReplicaWritesInItsFleetsFormatAndSavesInItsStates(t *testing.T) {
+	l, machine := newLoner(t), &versioned{}
+	_, err := New(l.core.Config, machine, 0)
+	require.NoError(t, err)
+	require.Equal(t, []Format{BaseFormat}, machine.formats, "a checkpoint may come before any entry")
+
+	l.core.machine, l.core.FleetFormat = machine, func() Format { return Format050 }
+	l.core.Propose([]byte("x"), 0, func(bool) {})
+	l.run(3, time.Millisecond)
+	require.Equal(t, []Format{BaseFormat, Format050}, machine.formats)
 }

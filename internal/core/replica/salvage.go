@@ -27,6 +27,8 @@ func (r *Replica) salvageView() View {
 	must(machine.Load(scratch, r.scanner(view)))
 	entries, err := r.log.Entries(r.table.saved.Index+1, r.LastIndex()+1, math.MaxUint64)
 	must(err)
+	format := max(Format(r.table.saved.Format), BaseFormat)
+	setFormat(machine, format)
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal {
 			// An expiry that this voided must not fence the writes that followed it.
@@ -36,7 +38,7 @@ func (r *Replica) salvageView() View {
 			continue
 		}
 		if proposal := decodeProposal(entry); proposal.Term == entry.GetTerm() && proposal.Desired == nil {
-			applyAs(machine, proposal, entry.GetIndex(), false)
+			applyAs(machine, &format, proposal, entry.GetIndex(), false)
 		}
 	}
 	machine.Save()

@@ -60,6 +60,8 @@ type Options struct {
 	Dir string
 	// Binary is the kestrel command of the nodes and the load; by default, the running program.
 	Binary string
+	// Next is the command that an upgrade installs; by default, Binary.
+	Next string
 	// Profile names the sites whose nodes' CPU is profiled from the calm through the failover.
 	Profile []string
 	// Progress is told of each stage.

@@ -31,7 +31,7 @@ type Scenario struct {
 
 // Scenarios lists every drill.
 func Scenarios() []Scenario {
-	return slices.Concat(regionScenarios, burstScenarios, linkScenarios, siteScenarios, crashScenarios, diskScenarios, failingDiskScenarios, clockScenarios, plannedScenarios, maintenanceScenarios, balanceScenarios, searchScenarios, overloadScenarios, slowScenarios)
+	return slices.Concat(regionScenarios, burstScenarios, linkScenarios, siteScenarios, crashScenarios, diskScenarios, failingDiskScenarios, clockScenarios, plannedScenarios, maintenanceScenarios, upgradeScenarios, balanceScenarios, searchScenarios, overloadScenarios, slowScenarios)
 }
 
 // Defaults are the scenario's options where no flag says otherwise.

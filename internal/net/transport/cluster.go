@@ -32,7 +32,7 @@ func (s *stream) greet(lane Lane) error {
 	if own.Incarnation != 0 {
 		s.named.Store(true)
 	}
-	return greeting{lane, s.ours, own}.write(s.conn)
+	return greeting{lane, s.ours, own, s.link.transport.formats()}.write(s.conn)
 }
 
 // CutAnonymous ends the connections, and forgets the keys, that neither end greeted with an incarnation. It follows
@@ -56,10 +56,13 @@ func (t *Transport) hearGreeting(s *stream) (greeting, error) {
 		return theirs, err
 	}
 	anonymous := t.options.Membership.Cluster().Incarnation == 0
-	if err := t.options.Membership.Admit(s.proof.Name, theirs.cluster); err != nil {
+	if err = t.options.Membership.Admit(s.proof.Name, theirs.cluster); err == nil {
+		err = t.admitFormats(s.proof.Name, theirs.formats)
+	}
+	if err != nil {
 		if !s.dialled() {
 			// The dialler can then say why, too.
-			_ = greeting{cluster: t.options.Membership.Cluster()}.write(s.conn)
+			_ = greeting{cluster: t.options.Membership.Cluster(), formats: t.formats()}.write(s.conn)
 		}
 		return theirs, fmt.Errorf("%w: %w", errRefused, err)
 	}

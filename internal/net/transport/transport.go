@@ -40,6 +40,9 @@ type Options struct {
 	Addr       string
 	Keyring    *pki.Keyring
 	Membership Membership
+	// Formats, if set, returns the node's. Outdated, if set, hears of a peer that uses one which is too new for it.
+	Formats  func() Formats
+	Outdated func(format uint32)
 	// Topology gives the current addresses of the other sites.
 	Topology func() *topology.Topology
 	Log      *slog.Logger

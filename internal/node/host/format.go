@@ -22,32 +22,36 @@ const (
 	logFormatPrefix = replicasDir + ".log-format-"
 )
 
-// CheckFormat refuses a data directory that a newer release has written.
-func CheckFormat(dataDir string) error {
+// CheckFormat refuses a data directory of a format that is too new, and otherwise returns the one to go on in.
+func CheckFormat(dataDir string) (replica.Format, error) {
 	entries, err := os.ReadDir(dataDir)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	newest := replica.BaseFormat
 	for _, entry := range entries {
-		if name := entry.Name(); strings.HasPrefix(name, replicasPrefix) && !knowsFormat(name) {
-			return fmt.Errorf("%s holds %s, a format that this release cannot read; it knows %s and log formats up to %d",
+		name := entry.Name()
+		if !strings.HasPrefix(name, replicasPrefix) || name == replicasDir {
+			continue
+		}
+		format, err := strconv.ParseUint(strings.TrimPrefix(name, logFormatPrefix), 10, 32)
+		if err != nil || replica.Format(format) > replica.CurrentFormat {
+			return 0, fmt.Errorf("%s holds %s, a format that this release cannot read; it knows %s and log formats up to %d: upgrade this node",
 				dataDir, name, replicasDir, replica.CurrentFormat)
 		}
+		newest = max(newest, replica.Format(format))
 	}
-	return nil
+	return newest, nil
 }
 
-func knowsFormat(name string) bool {
-	format, err := strconv.ParseUint(strings.TrimPrefix(name, logFormatPrefix), 10, 32)
-	return name == replicasDir || err == nil && replica.Format(format) <= replica.CurrentFormat
-}
-
-// declareFormat makes older releases refuse the data directory, since they would misread this one's
-// entries. It must come before a replica saves anything.
-func (h *Host) declareFormat() error {
-	file, err := os.OpenFile(filepath.Join(h.DataDir, fmt.Sprint(logFormatPrefix, replica.CurrentFormat)), os.O_CREATE|os.O_RDONLY, 0o600)
+// DeclareFormat makes the releases that lack a format refuse the data directory.
+func DeclareFormat(dataDir string, format replica.Format) error {
+	file, err := os.OpenFile(filepath.Join(dataDir, fmt.Sprint(logFormatPrefix, format)), os.O_CREATE|os.O_RDONLY, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), durable.Sync(h.DataDir))
+	return errors.Join(file.Close(), durable.Sync(dataDir))
 }
+
+// declareFormat must come before a replica saves anything.
+func (h *Host) declareFormat() error { return DeclareFormat(h.DataDir, h.Format()) }
