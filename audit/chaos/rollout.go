@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -46,7 +47,7 @@ func (o *round) finishUpgrade() {
 			return err
 		}
 		if status, err := o.admin.Status(ctx, &kestrelv1.StatusRequest{}); status.GetFormat() <= o.status.Format {
-			return fmt.Errorf("the format is %d (%v)", status.GetFormat(), err)
+			return errors.Join(err, fmt.Errorf("the format is %d", status.GetFormat()))
 		}
 		return nil
 	}

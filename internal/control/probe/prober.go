@@ -53,14 +53,15 @@ func New(network transport.Network, roster group.Roster, replicas func() []*wire
 
 // Receive handles the probe or echo in a message.
 func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
-	if probe := message.Probe; probe.GetDatagram() {
+	switch probe := message.Probe; {
+	case probe.GetDatagram():
 		echo := &wire.Echo{Id: probe.Id, Padding: probe.Padding}
 		p.network.Send(from, transport.LaneDatagram, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
-	} else if probe.GetInspect() != nil {
+	case probe.GetInspect() != nil:
 		go p.inspectFor(from, probe)
-	} else if len(probe.GetFormatsOf()) > 0 {
+	case len(probe.GetFormatsOf()) > 0:
 		go p.askFormatsFor(from, probe)
-	} else if probe != nil {
+	case probe != nil:
 		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr, Version: p.version, NewestFormat: uint32(replica.CurrentFormat)}
 		for _, status := range p.replicas() {
 			if status.Group == probe.Group {

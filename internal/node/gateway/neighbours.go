@@ -11,6 +11,8 @@ import (
 const (
 	// maxStandIns is how many sites stand in for another.
 	maxStandIns = 3
+	// refugeRegions is how many other regions a stopping node names.
+	refugeRegions = 2
 	// So many sessions of a node prefer the same stand-in, where they share its connections and permits.
 	sessionsTogether = 32
 )
@@ -22,6 +24,22 @@ func (s *session) alternatives() (addresses []string) {
 		addresses = append(addresses, site.Addr)
 	}
 	return s.inTurn(addresses)
+}
+
+// refuges returns where a session goes when its node stops in order. The whole region may be restarting,
+// so the alternatives are followed by a site of each of the nearest others.
+func (s *session) refuges() []string {
+	addresses := s.alternatives()
+	fleet := s.server.config.Topology()
+	regions := nearestFirst(fleet, fleet.RegionOf(s.server.config.Site))
+	// Each site has its own counterparts, so that a region's sessions spread evenly.
+	place := max(slices.Index(regions[0].SiteNames(), s.server.config.Site), 0)
+	for _, region := range regions[1:min(len(regions), 1+refugeRegions)] {
+		if address := region.Sites[place%len(region.Sites)].Addr; !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // inTurn rotates the stand-ins of the node's region, with which a list begins. The first 32 sessions get a b c,
@@ -75,9 +93,8 @@ func (s *session) newNeighbours() []string {
 	return s.inTurn(*named)
 }
 
-// standIns returns a few other sites of a site's region, or of the nearest others if it has too few.
-func standIns(fleet *topology.Topology, name string) (sites []topology.Site) {
-	here := fleet.RegionOf(name)
+// nearestFirst lists the regions, beginning with one.
+func nearestFirst(fleet *topology.Topology, here string) []topology.Region {
 	distance := func(region topology.Region) time.Duration {
 		if region.Name == here {
 			return -1
@@ -86,7 +103,12 @@ func standIns(fleet *topology.Topology, name string) (sites []topology.Site) {
 	}
 	regions := slices.Clone(fleet.Regions)
 	slices.SortStableFunc(regions, func(a, b topology.Region) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, region := range regions {
+	return regions
+}
+
+// standIns returns a few other sites of a site's region, or of the nearest others if it has too few.
+func standIns(fleet *topology.Topology, name string) (sites []topology.Site) {
+	for _, region := range nearestFirst(fleet, fleet.RegionOf(name)) {
 		at := slices.IndexFunc(region.Sites, func(site topology.Site) bool { return site.Name == name })
 		// Earlier sites come first: a restart in the topology's order has finished with them.
 		for _, site := range slices.Backward(slices.Concat(region.Sites[at+1:], region.Sites[:max(at, 0)])) {

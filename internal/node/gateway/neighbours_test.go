@@ -23,3 +23,17 @@ func TestACrowdedNodesSessionsShareItsRegionsStandIns(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppingRegionSpreadsItsSessionsOverTheOthers(t *testing.T) {
+	fleet, named := topologytest.Reference(3, 10), map[string]int{}
+	for _, site := range fleet.Regions[1].SiteNames() {
+		s := &session{server: &Server{config: newSurveyConfig(t, fleet, site)}}
+		require.Equal(t, s.alternatives(), s.refuges()[:maxStandIns])
+		for _, address := range s.refuges()[maxStandIns:] {
+			named[address]++
+		}
+	}
+	for site := range fleet.Sites() {
+		require.Equal(t, site.Region != "r1", named[site.Addr] == 1, site.Name)
+	}
+}
