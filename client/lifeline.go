@@ -14,7 +14,7 @@ const (
 	driftShare = 32
 	// rememberedRenewals covers the longest TTL; an older confirmation could extend nothing.
 	rememberedRenewals = 2 * uint64(limits.MaximumTTL/limits.RenewalPeriod)
-	// Timers stand still during a suspend, so a lifeline looks at the clock when it has gone unextended for lookAfter.
+	// Timers stand still during a suspend, so a session looks at the clock when it has had no answer for lookAfter.
 	lookAfter = 5 * limits.RenewalPeriod / 4
 )
 
@@ -41,9 +41,10 @@ type lifeline struct {
 	session  *Session
 	deadline clock.Instant
 	// alive is whether the deadline was ahead when it was last checked.
-	alive  bool
-	timer  *time.Timer
-	leases map[*Lease]struct{}
+	alive bool
+	// watched says that the session's alarm lists it.
+	watched bool
+	leases  map[*Lease]struct{}
 	// queued holds the claims whose places in a queue last as long as the leases do.
 	queued map[*claim]struct{}
 }
@@ -54,20 +55,15 @@ func newLifeline(s *Session) *lifeline {
 
 // check brings the leases in line with the clock.
 func (line *lifeline) check() {
-	left := line.deadline.Sub(clock.Present())
-	if alive := left > 0; alive != line.alive {
+	now := clock.Present()
+	if alive := now.Before(line.deadline); alive != line.alive {
 		line.alive = alive
 		for l := range line.leases {
 			l.review()
 		}
 	}
-	if line.alive && line.timer == nil && len(line.leases) > 0 {
-		line.timer = time.AfterFunc(min(left, lookAfter), func() {
-			line.session.mu.Lock()
-			defer line.session.unlock()
-			line.timer = nil
-			line.check()
-		})
+	if line.alive && len(line.leases) > 0 {
+		line.session.watchDeadline(line, now)
 	}
 }
 
@@ -75,9 +71,6 @@ func (line *lifeline) check() {
 func (line *lifeline) admit(deadline clock.Instant) {
 	if len(line.leases) == 0 || deadline.Before(line.deadline) {
 		line.deadline = deadline
-		if line.timer != nil && line.timer.Stop() {
-			line.timer = nil
-		}
 		line.check()
 	}
 }
@@ -87,10 +80,10 @@ func (line *lifeline) extend(sent clock.Instant) {
 	ttl := line.session.controller.TTL
 	if deadline := sent.Add(ttl - ttl/driftShare); line.deadline.Before(deadline) {
 		line.deadline = deadline
-		if line.timer != nil && line.timer.Stop() {
-			line.timer.Reset(min(deadline.Sub(clock.Present()), lookAfter))
+		// The alarm is set for no later than the old deadline.
+		if !line.alive || !line.watched {
+			line.check()
 		}
-		line.check()
 	}
 }
 
