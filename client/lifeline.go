@@ -1,8 +1,6 @@
 package client
 
 import (
-	"time"
-
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/limits"

@@ -159,6 +159,9 @@ func (h *Holder) planSession(now time.Duration, s *session) {
 		if c != nil {
 			l.panel = panels[c.posts]
 		}
+		if l.panel != l.sole {
+			l.cell.rouse()
+		}
 		l.panel.use(l)
 		for _, p := range l.permits {
 			p.panel.use(l)
@@ -239,6 +242,9 @@ func (h *Holder) sendRenewals(now time.Duration) {
 	for _, s := range h.sessions {
 		for _, p := range s.panels {
 			p.assess(now, s.ttl)
+		}
+		if s.troubled() {
+			s.rouse()
 		}
 	}
 	for _, l := range h.lanes {

@@ -18,6 +18,8 @@ type link struct {
 	panel *panel
 	// permits has, oldest first, those that the node has asked for and that may still matter.
 	permits []*held
+	// sole is the panel of its permit, if it has just one, which is granted and names supports.
+	sole *panel
 	// provenAt is the time of the last renewal that did not say that its writes here are blocked.
 	provenAt time.Duration
 	// The last touch left at sentAt. The cell last answered one at answeredAt, which is Never until then.
@@ -267,6 +269,7 @@ func (l *link) reattach(attachment uint64) {
 			p.state = unknown
 		}
 	}
+	l.noteSole()
 	l.confirmed = renewal{}
 	l.answeredAt = Never
 	l.newest = 0
@@ -301,12 +304,13 @@ func (l *link) advance(now time.Duration) (news bool) {
 	return news
 }
 
-func (l *link) confirmation() *wire.Confirmation {
+func (l *link) describe(into *wire.Confirmation) *wire.Confirmation {
 	assert(l.confirmed.sequence == 0 || l.attachment != 0, "only an attached session is confirmed")
-	return &wire.Confirmation{
+	*into = wire.Confirmation{
 		Session: l.session.id, Cell: uint64(l.cell.id), Attachment: l.attachment, Sequence: l.confirmed.sequence,
 		Newest: l.newest, Barrier: l.barrier, GoneAt: l.goneAt,
 	}
+	return into
 }
 
 // fallsIntoDoubt reports, once for each time, that the last confirmed renewal of an owner has outlived its TTL.

@@ -61,6 +61,8 @@ type panel struct {
 	madeAt, echoedAt, askedAt time.Duration
 	// third is the lane that had yet to echo it then.
 	third *lane
+	// stirred says that its links have yet to see what its supports have answered.
+	stirred bool
 	// A failing panel is named in no permit. A lossy one fails for lost packets, and not for lateness or an outage.
 	failing, lossy bool
 	// One that has relapsed must go for a permit's time without failing, since each return to it risks a doubt.

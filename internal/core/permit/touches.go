@@ -24,6 +24,10 @@ type cell struct {
 	// askedAt is when the first touch since the last answer left, or Never.
 	askedAt   time.Duration
 	touchedAt time.Duration
+	// No touch is due before restsUntil, unless it is the cell's turn or the node's links are narrow.
+	restsUntil time.Duration
+	// roused says that one of its links has changed since they were last looked at.
+	roused bool
 }
 
 // request is one session's part in a touch.
@@ -56,15 +60,24 @@ func (h *Holder) enoughGain(now time.Duration, c *cell) float64 {
 }
 
 // sendTouches touches each cell where some link is due, and takes along those that are halfway.
-func (h *Holder) sendTouches(now time.Duration) {
+// Between renewals it looks only at the cells that have been roused.
+func (h *Holder) sendTouches(now time.Duration, all bool) {
 	narrow := h.narrow()
 	for _, c := range h.cells {
+		if !all && !c.roused {
+			continue
+		}
+		c.roused = false
 		enough := h.enoughGain(now, c)
+		if !narrow && enough == 1 && now < c.restsUntil {
+			continue
+		}
 		due := slices.ContainsFunc(c.links, func(l *link) bool {
 			_, gain := l.gain(now, narrow)
 			return gain >= enough
 		})
 		if !due {
+			c.rest()
 			continue
 		}
 		h.Touches++
@@ -90,6 +103,7 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	wish.since = l.cell.askedAt
 	wish.state = underWay
 	l.permits = append(l.permits, wish)
+	l.noteSole()
 	l.sentAt = now
 	if lasts > 0 {
 		l.workBy = max(l.workBy, wish.ends)
@@ -138,6 +152,7 @@ func (h *Holder) Touched(now time.Duration, id group.ID, number uint64, answer *
 			h.grant(now, r, answer, i)
 		}
 		l.prune(now)
+		l.noteSole()
 	}
 }
 
@@ -164,5 +179,5 @@ func (h *Holder) grant(now time.Duration, r request, answer *wire.Touched, i int
 		h.eager = h.eager || !l.lossy()
 	}
 	l.advance(now)
-	h.out.Confirm(l.session.id, []*wire.Confirmation{l.confirmation()})
+	h.out.Confirm(l.session.id, []*wire.Confirmation{l.describe(&wire.Confirmation{})})
 }

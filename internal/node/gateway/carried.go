@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 )
@@ -42,6 +44,7 @@ func (s *session) credible(cursors []*kestrelv1.Cursor) (taken []*kestrelv1.Curs
 		if l.carried && !l.followed && l.attached() {
 			s.stopReading(l)
 			delete(s.links, cell)
+			s.news = slices.DeleteFunc(s.news, func(other *link) bool { return other == l })
 		}
 	}
 	unknown := 0

@@ -151,6 +151,7 @@ func (s *session) ask(l *link, attachment uint64) {
 func (s *session) stopReading(l *link) {
 	if l.reading != nil {
 		l.reading.Cancel()
+		s.hurryUpkeep()
 	}
 	l.reading = nil
 	s.pages = slices.DeleteFunc(s.pages, func(p page) bool { return p.link == l })
@@ -161,6 +162,7 @@ func (s *session) expect(l *link, newest uint64) {
 	if l.newest = max(l.newest, newest); l.reading != nil && l.newest > l.reading.position {
 		l.reading.owedSince = cmp.Or(l.reading.owedSince, time.Now())
 		l.reading.Nudge()
+		s.hurryUpkeep()
 	}
 }
 

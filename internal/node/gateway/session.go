@@ -99,6 +99,11 @@ type session struct {
 	// presented is how many of them the client named, until all are over.
 	presented int
 	bygone    bygone
+	// news has the links of which the client has yet to be told.
+	news []*link
+	// onBeat says that the last two renewals came about a period apart.
+	onBeat   bool
+	upkeepAt time.Time
 	// toldNeighbours is those that the client was last told of.
 	toldNeighbours *[]string
 	// company is how many sessions the node had when this one came. It does not change.
@@ -177,9 +182,11 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	// Renewals from before the session left would date this opening too early.
 	s.renewal.Store(0)
 	s.answers = nil
+	s.hurryUpkeep()
 	s.replaceEvents(nil)
 	for _, l := range s.links {
-		l.delivered, l.sequence, l.barrier, l.news = 0, 0, 0, true
+		l.delivered, l.sequence, l.barrier = 0, 0, 0
+		s.note(l)
 		// Another node may have spoken for the session meanwhile.
 		l.declared, l.exact, l.behind, l.unreported = nil, false, false, unreported{}
 	}
@@ -281,6 +288,7 @@ func (s *session) adopt(l *link, attachment uint64) {
 	}
 	s.end(l, l.attachment)
 	l.attachment, l.usedAt, l.abandoned = attachment, time.Now(), false
+	s.hurryUpkeep()
 	s.tell(l)
 	if l.attached() {
 		s.follow(l, false)
@@ -320,8 +328,16 @@ func (s *session) abandon(l *link) {
 	}
 }
 
+// note has a link named in the client's next answer, and tell has that sent now.
+func (s *session) note(l *link) {
+	if !l.news {
+		l.news = true
+		s.news = append(s.news, l)
+	}
+}
+
 func (s *session) tell(l *link) {
-	l.news = true
+	s.note(l)
 	s.keepAlive.notify()
 }
 
@@ -353,8 +369,12 @@ func (s *session) confirmed(confirmations []*wire.Confirmation) {
 // is sent none here, and learns from the barrier that its own node owes it some.
 func (s *session) passBarrier(l *link) {
 	if c := l.withheld; c.sequence != 0 && (c.barrier <= l.delivered || s.guest.Load()) {
+		later := s.mayTellLater(l)
 		l.sequence, l.barrier, l.withheld = c.sequence, c.barrier, confirmed{}
-		s.tell(l)
+		s.note(l)
+		if !later {
+			s.keepAlive.notify()
+		}
 	}
 }
 
