@@ -57,3 +57,7 @@ Only 11 cores were the cells' own work. In the burst the new leaders were the bo
 
 One machine holds [100 sites of that density](grown-fleet.md), a thirtieth. What grows with the whole fleet shows only there: 30,000 sessions, their sponsors and surveyors, and cells of 133,000 records.
 By the line it needs 260 of our cores and the tunnels as much again, so we take 128 machines of eight.
+
+**It failed,** at `f3c19175` with cells of five sites: 112,218 false failovers, 223,965 grants after 15 s, and a write gap of 6.4 s at p50 and 54 at p99. No write was lost and no fence repeated.
+Nodes used 300 cores and 663 GB. Two regions had collapsed in the set-up, mostly since [standbys multiplied](standbys-under-lateness.md).
+Besides, each step of a node went through all its cells, each step of a cell through all its sessions, and leaders gave way to each other 1,002 times.

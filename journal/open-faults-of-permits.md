@@ -1,17 +1,6 @@
 # Faults of permits that are still open
 
-## A full machine evicts healthy owners
-
-The reference drill has hundreds to tens of thousands of false failovers in most runs. We first blamed the write beat, then the deletions that came with the switch, and then permits that run out in starved cells.
-All three guesses were wrong.
-
-Six traced runs at `d9c8532b` had 98 false expiries. **In all of them sponsors had withdrawn for silence.** In those that we sampled, renewals had paused for 1.7 to 3.3 s, since the
-controller or its node got no processor. Threads waited 1.3 to 2.3 s in the kernel's run queue. The rules for [swamped cells](swamped.md) cover only permits that run out.
-
-It is a fault of permits, and of no later change. `c74cdadb` with permits obeyed had passed three runs of three, but evicted in three of three on another machine.
-
-We tried having a node on a full machine ask its sponsors for 6 s of patience. Then 650, 0 and 356 records moved wrongly, against 9,503, 24,593 and 5,850 on a different machine.
-That is no cure, and it is not in.
+A full machine used to evict healthy owners: see [the cure](patience-of-the-crowd.md).
 
 ## Cases that fail now and then
 
