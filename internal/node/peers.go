@@ -27,6 +27,7 @@ func (n *Node) openPeers() (err error) {
 		Outdated:   func(format uint32) { n.Fail(outdated(format)) },
 		Topology:   n.Topology,
 		Log:        n.Log,
+		Busy:       func() bool { return threads.Strain().Crowding > 0 },
 	})
 	if err != nil {
 		return bindError(err)

@@ -40,7 +40,7 @@ type waiting[T any] struct {
 // carriage is how a leader's large appends reach one follower.
 type carriage struct {
 	carrier *peer
-	// consigned is the last index given to the carrier, until the follower has answered for it.
+	// consigned is the last index that has gone out of order, until the follower has answered for it.
 	consigned   uint64
 	directUntil time.Duration
 	// carriedMore is how many more bytes the carrier has sent than the leader.
@@ -61,7 +61,7 @@ func (r *Replica) planCarriage(voters []*peer) {
 	}
 }
 
-// consign gives a follower's stream to its carrier, if that is worthwhile.
+// consign takes a follower's stream if it is large, and either gives it to the carrier or sends it as the carrier would.
 func (r *Replica) consign(p *peer) bool {
 	if p.carrier == nil || r.role != raft.StateLeader || p.streamBytes < r.ChunkBytes/carriedShare ||
 		slices.ContainsFunc(p.stream, func(message *raftpb.Message) bool { return message.GetType() != raftpb.MsgApp }) {
@@ -69,7 +69,10 @@ func (r *Replica) consign(p *peer) bool {
 	}
 	if p.carriedMore > 0 {
 		p.carriedMore -= p.streamBytes
-		return false
+		last := p.stream[len(p.stream)-1]
+		p.consigned = max(p.consigned, last.GetIndex()+uint64(len(last.Entries)))
+		r.send(p.site, PathBurst, &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: true})
+		return true
 	}
 	p.carriedMore += p.streamBytes
 	envelope := &wire.Envelope{}
@@ -126,7 +129,7 @@ func (r *Replica) carry() {
 			}
 			order.Append.Entries = EntriesToWire(entries)
 		}
-		r.send(order.Site, PathLog, &wire.Envelope{Raft: []*wire.RaftMessage{order.Append}, Unordered: true})
+		r.send(order.Site, PathBurst, &wire.Envelope{Raft: []*wire.RaftMessage{order.Append}, Unordered: true})
 		return true
 	})
 }

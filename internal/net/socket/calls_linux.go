@@ -2,6 +2,7 @@ package socket
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"time"
 	"unsafe"
@@ -75,9 +76,16 @@ func readProgress(fd uintptr) Progress {
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
 		return Progress{}
 	}
+	if info.Min_rtt == math.MaxUint32 {
+		info.Min_rtt = 0
+	}
 	return Progress{
 		Acknowledged: int64(info.Bytes_acked), Received: int64(info.Bytes_received),
 		Waits: info.Unacked > 0 || info.Notsent_bytes > 0, HasGap: info.Sacked > 0,
 		AnswerTime: time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond,
+		Written:    int64(info.Bytes_sent-info.Bytes_retrans) + int64(info.Notsent_bytes),
+		Packets:    info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups,
+		Repairing: info.Ca_state != 0, TimedOut: info.Retransmits > 0,
+		Window: int(info.Snd_cwnd) * int(info.Snd_mss), LeastRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
 }

@@ -13,6 +13,16 @@ type Progress struct {
 	Waits, HasGap bool
 	// AnswerTime is how long an acknowledgement may take, by the recent round trips.
 	AnswerTime time.Duration
+	// Written is how many bytes the kernel has been given to send.
+	Written int64
+	// So many packets of data have been sent, and so many of those again because the peer lacked them. Both wrap round.
+	Packets, Lost uint32
+	// Repairing says that a loss is being repaired, and TimedOut that the last try has had no answer.
+	Repairing, TimedOut bool
+	// Window is the congestion window in bytes.
+	Window int
+	// LeastRoundTrip is zero until one has been measured.
+	LeastRoundTrip time.Duration
 }
 
 // ReadProgress returns zeros for a connection that is closed, or of another kind.

@@ -75,7 +75,12 @@ func (t *Transport) receiveDatagram(data []byte, from netip.Addr) verdict {
 		return unknownKey
 	}
 	payload, verdict := p.links[LaneDatagram].open(packet, from)
-	if verdict == accepted {
+	switch {
+	case verdict != accepted:
+	case packet.kind == kindCopy:
+		t.traffic(LaneDatagram, kindCopy).received.add(len(payload))
+		t.receiveShard(p, payload)
+	default:
 		t.deliver(p.name, LaneDatagram, message{kind: packet.kind, payload: payload})
 	}
 	return verdict

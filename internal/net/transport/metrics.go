@@ -11,11 +11,11 @@ import (
 const countedKinds = 16
 
 var (
-	laneNames = [laneCount]string{"datagram", "log", "request", "bulk", "search"}
+	laneNames = [laneCount]string{"datagram", "log", "request", "bulk", "search", "spare", "spare2", "spare3"}
 	kindNames = map[Kind]string{
 		KindGroup: "group", KindReply: "reply", KindProxy: "forward", KindRenewal: "renewal",
 		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break", KindGone: "gone",
-		KindRefused: "refused", KindHistory: "history", KindHistoryReply: "history_reply",
+		KindRefused: "refused", kindCopy: "copy", KindHistory: "history", KindHistoryReply: "history_reply",
 	}
 	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed", "other_release"}
 
@@ -30,6 +30,7 @@ var (
 	connectionCount  = describe("connections", "Open connections with other nodes.")
 	handshakesTotal  = describe("handshakes_total", "TLS handshakes completed with other nodes.")
 	dialFailureTotal = describe("dial_failures_total", "Failed attempts to connect to another node.")
+	copiesFirstTotal = describe("copies_first_total", "Messages whose copy, sent on a lossy path, arrived before they did.")
 	bbrInUse         = describe("bbr", "1 if connections use BBR congestion control.")
 )
 
@@ -63,6 +64,7 @@ type counters struct {
 	verdicts                            [verdictCount]atomic.Uint64
 	connections                         atomic.Int64
 	handshakes, dialFailures, abandoned atomic.Uint64
+	copiesFirst                         atomic.Uint64
 }
 
 func (c *counters) traffic(lane Lane, kind Kind) *traffic {
@@ -99,6 +101,7 @@ func (t *Transport) Collect(out chan<- prometheus.Metric) {
 	}
 	counter(handshakesTotal, &t.handshakes)
 	counter(dialFailureTotal, &t.dialFailures)
+	counter(copiesFirstTotal, &t.copiesFirst)
 	counter(abandonedTotal, &t.abandoned)
 	gauge(connectionCount, t.connections.Load())
 	bbr := int64(0)

@@ -15,8 +15,8 @@ const (
 	narrowSign = 1500 * time.Millisecond
 	// A connection times out about this long after a write. One that seems to do so later was paused.
 	timesOutWithin = 6 * time.Second
-	// A busy connection is looked at every gapPeriod, and times out once a gap has stood for gapLife.
-	gapPeriod, gapLife = 400 * time.Millisecond, 3500 * time.Millisecond
+	// A busy connection times out once a gap has stood for this long.
+	gapLife = 3500 * time.Millisecond
 	// Small packets are sent for trialFor, since heavy loss gives the same sign, and for narrowFor
 	// if it comes again within that long.
 	trialFor, narrowFor = 30 * time.Second, 10 * time.Minute
@@ -79,7 +79,6 @@ func (n *narrowing) connected() bool {
 // gapWatch times out a connection whose large packet never arrives while the small ones behind it do.
 // The kernel would not: each of those has it send the large one again, and restart its timer.
 type gapWatch struct {
-	lookedAt time.Time
 	// The gap was first seen at since, after so many bytes. Without one, since is zero.
 	since time.Time
 	after int64
@@ -87,14 +86,7 @@ type gapWatch struct {
 	extra time.Duration
 }
 
-// check is called before each write.
-func (w *gapWatch) check(conn *net.TCPConn) error {
-	now := time.Now()
-	if now.Sub(w.lookedAt) < gapPeriod {
-		return nil
-	}
-	w.lookedAt = now
-	seen := socket.ReadProgress(conn)
+func (w *gapWatch) check(conn *net.TCPConn, seen socket.Progress, now time.Time) error {
 	// With round trips of 2 s, the kernel would send everything twice, and time out though all of it arrives.
 	if extra := seen.AnswerTime.Truncate(time.Second); extra != w.extra {
 		w.extra = extra

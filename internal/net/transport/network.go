@@ -22,6 +22,8 @@ const (
 	KindGone Kind = 9
 	// KindRefused is KindGone for LaneRequest.
 	KindRefused Kind = 10
+	// kindCopy is the transport's own: a shard of what a connection carries too.
+	kindCopy Kind = 11
 	// KindHistory asks a site for past changes, and KindHistoryReply answers.
 	KindHistory      Kind = 14
 	KindHistoryReply Kind = 15
@@ -43,6 +45,9 @@ const (
 	LaneBulk
 	// LaneSearch carries search batches, queries and answers.
 	LaneSearch
+	// LaneSpare is LaneLog for a burst whose messages may overtake each other. Only where packets are lost, and
+	// LaneLog is kept warm, does it have connections of its own.
+	LaneSpare
 )
 
 // The largest payloads.
@@ -52,7 +57,7 @@ const (
 )
 
 // Handler receives one message from the named, authenticated site and owns the payload. Messages
-// of one connection arrive in order on one goroutine, so a handler must not block.
+// of one connection arrive in order, one at a time, so a handler must not block.
 type Handler func(from string, payload []byte)
 
 // Network is what the rest of a node knows of the transport. It is safe for concurrent use.
@@ -73,7 +78,7 @@ type Network interface {
 	// Moved grows by the bytes that cross between this site and another on LaneRequest, as the kernel counts them.
 	Moved(with string) int64
 	// Warm sends about so many bytes of padding, behind any real traffic, so that the
-	// connection's congestion window is open before a burst. The window stays open, so it costs
-	// nothing to ask again: a connection is padded once for each larger amount.
+	// connection's congestion window is open before a burst. A short path gets less. A connection is padded
+	// once for each larger amount. Ask again every few seconds, which on LaneLog also keeps any spares open.
 	Warm(to string, lane Lane, bytes int)
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	laneCount = int(LaneSearch) + 1
+	laneCount = int(LaneSpare) + spareCount
 
 	// sweepInterval is how often kept connections are probed and the others checked for idleness.
 	sweepInterval = 5 * time.Second
@@ -50,6 +50,8 @@ type Options struct {
 	QueueBytes int
 	// Swamped, if set, reports whether to put off search's dials, and those for which no message waits.
 	Swamped func() bool
+	// Busy, if set, reports whether the machine has no processor time to spare for hiding losses.
+	Busy func() bool
 }
 
 // Transport is the Network of a real node. It is also a Prometheus collector.
@@ -72,6 +74,9 @@ type Transport struct {
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter
+
+	// lossyAt is when a connection last found its path lossy, or nil.
+	lossyAt atomic.Pointer[time.Time]
 
 	keepMu sync.Mutex
 	kept   map[keeper][]*link
@@ -198,6 +203,8 @@ func (t *Transport) send(to string, lane Lane, m message) bool {
 		return false
 	case lane == LaneDatagram:
 		return t.sendDatagram(p, m)
+	case lane >= LaneSpare:
+		return p.quickest().send(m)
 	}
 	return p.links[lane].send(m)
 }
@@ -247,7 +254,12 @@ func (t *Transport) Moved(with string) int64 {
 
 // Warm implements Network.
 func (t *Transport) Warm(to string, lane Lane, bytes int) {
-	if p := t.findPeer(to); p != nil && lane != LaneDatagram {
+	p := t.findPeer(to)
+	switch {
+	case p == nil || lane == LaneDatagram:
+	case lane == LaneLog && t.needsSpares(p, bytes):
+		p.warmSpares(bytes)
+	default:
 		p.links[lane].warm(bytes)
 	}
 }

@@ -32,7 +32,7 @@ func TestEveryLaneCarriesItsLargestMessage(t *testing.T) {
 			require.True(t, bytes.Equal(payload[1:], f.next(pair[1]).payload), "lane %s", lane)
 		}
 	}
-	require.EqualValues(t, laneCount, a.handshakes.Load(), "a reply needs no handshake of its own")
+	require.EqualValues(t, laneCount-spareCount, a.handshakes.Load(), "a reply needs no handshake of its own, nor a spare where nothing is lost")
 }
 
 func TestPooledPayloadsArriveWhole(t *testing.T) {

@@ -15,6 +15,10 @@ const (
 	// tcpMaxRetransmitMillis is TCP_RTO_MAX_MS, from Linux 6.15. It accepts no less than a second.
 	tcpMaxRetransmitMillis = 44
 	maxRetransmitMillis    = 1000
+	// tcpLeastRetransmitMicros is TCP_RTO_MIN_US, from Linux 6.15. It is how much longer than a round trip a lost packet
+	// waits if none follows it, by default 200 ms. It must outlast an acknowledgement that is delayed by 40 ms.
+	tcpLeastRetransmitMicros = 45
+	leastRetransmitMicros    = 50_000
 	// streamBufferBytes lets a failover's burst leave in a round trip or two.
 	streamBufferBytes = 4 << 20
 	// stateOpen is TCP_CA_Open: no loss is being repaired.
@@ -57,6 +61,7 @@ func tuneStream(fd int) {
 	options := [][3]int{
 		{unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis},
 		{unix.IPPROTO_TCP, tcpMaxRetransmitMillis, maxRetransmitMillis},
+		{unix.IPPROTO_TCP, tcpLeastRetransmitMicros, leastRetransmitMicros},
 		{unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1},
 		{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes},
 		// Binding the source address would otherwise reserve a port against every destination.

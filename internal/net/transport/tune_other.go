@@ -10,6 +10,8 @@ import (
 // HasBBR is false on other systems, which serve for development and keep their defaults.
 func HasBBR() bool { return false }
 
+func hasLargeBuffers() bool { return false }
+
 func tuneStream(int) {}
 
 func setUnsentLimit(*net.TCPConn, int) {}

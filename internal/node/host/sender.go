@@ -14,6 +14,7 @@ const pooledBytes = 16 << 10
 var lanes = [...]transport.Lane{
 	replica.PathDatagram: transport.LaneDatagram,
 	replica.PathLog:      transport.LaneLog,
+	replica.PathBurst:    transport.LaneSpare,
 	replica.PathRequest:  transport.LaneRequest,
 	replica.PathBulk:     transport.LaneBulk,
 }

@@ -76,7 +76,7 @@ type endpoint struct {
 	site     string
 	stopped  bool
 	handlers map[transport.Kind]transport.Handler
-	lanes    [transport.LaneSearch + 1]chan Message
+	lanes    [transport.LaneSpare + 1]chan Message
 }
 
 func (e *endpoint) stop() {
