@@ -26,7 +26,7 @@ func (n *Node) startReplicas() (err error) {
 		Quotas:    func() *wire.Quotas { return n.Maps.Atlas().Root().GetQuotas() },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, Founds: n.genesis.Awaits, LeastVoters: n.origin.leastVoters,
 		HistoryBytes: n.Config.HistoryBytes(),
-		Submit: n.Caller.Submit, Backlog: n.transport.Backlog, Drained: n.isDrained, Format: n.Format,
+		Submit:       n.Caller.Submit, Backlog: n.transport.Backlog, Drained: n.isDrained, Format: n.Format,
 	})
 	if err != nil {
 		return err
