@@ -56,3 +56,14 @@ func TestAnEchoEndsNoStallOnAPathThatDropsJumboFrames(t *testing.T) {
 		s.b.locked(func() { s.holds(s.b.stalled, "the stall has ended") })
 	})
 }
+
+// A node that gives a stalled session no permit confirms nothing, and a small probe would pass there.
+func TestMissingConfirmationsEndNoStall(t *testing.T) {
+	playAfterLostWrite(t, 1000, func(s *scene, _ *client.Lease) {
+		s.b.confirm()
+		for range 40 {
+			time.Sleep(200 * time.Millisecond)
+			s.b.locked(func() { s.holds(s.b.stalled, "the stall has ended") })
+		}
+	})
+}

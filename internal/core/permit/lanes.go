@@ -77,6 +77,11 @@ func (l *lane) count(number uint64) {
 	l.lossy = l.lossy && l.run < longRun
 }
 
+// flaps reports whether a lane that has just had a gap is silent again, for half as long again as it was back.
+func (l *lane) flaps(now time.Duration) bool {
+	return l.run < longRun && now-l.askedAt > period*time.Duration(l.run)*3/2
+}
+
 // replace changes a lane's sponsor. The old one must not tell of the silence that follows: if two did so before the
 // next touch was saved, a healthy session would end.
 func (h *Holder) replace(l *lane, with int) {
@@ -249,7 +254,7 @@ func (h *Holder) sendRenewals(now time.Duration) {
 	}
 	for _, l := range h.lanes {
 		h.steer(now, l)
-		l.lossy = l.lossy || l.run <= shortRun && now-l.askedAt > 2*period
+		l.lossy = l.lossy || l.flaps(now)
 		var due []*session
 		for _, s := range h.sessions {
 			if s.due && s.uses(l) {

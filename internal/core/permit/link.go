@@ -119,7 +119,7 @@ func (l *link) lossy() bool { return l.panel != nil && l.panel.lossy }
 func (l *link) earned() time.Duration {
 	s := l.session
 	if s.guest {
-		return l.provenAt + max(trialTime, s.ttl+touchGap)
+		return min(l.provenAt+max(trialTime, s.ttl+touchGap), s.broughtBy)
 	}
 	return l.provenAt + lengthFor(s.ttl)
 }

@@ -6,13 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/kestrel/internal/wire"
 )
 
 // weather is a region whose links are slow and lose packets, and an owner there that writes whenever it believes.
 type weather struct {
 	*stage
-	loss          float64
+	loss float64
+	// Links that flap are down for so long after each second.
+	down          time.Duration
 	oneWay, pause time.Duration
 	// Touches and writes share the first connection. With large set, writes take the second, and can be overtaken.
 	connections [2]connection
@@ -21,16 +25,19 @@ type weather struct {
 	writing         []time.Duration
 	awaited         bool
 	doneAt, savedAt time.Duration
-	longest         time.Duration
 }
 
 // connection says when each way has delivered all that it has been given.
 type connection struct{ there, back time.Duration }
 
+func (w *weather) loses(at time.Duration) bool {
+	return w.random.Float64() < w.loss || at%(w.down+time.Second) < w.down
+}
+
 // cross delivers in order, and waits twice as long after each loss, as TCP does.
 func (w *weather) cross(way *time.Duration, deliver func()) {
 	at := w.now + w.oneWay
-	for wait := 2*w.oneWay + period; w.random.Float64() < w.loss && wait < time.Minute; wait *= 2 {
+	for wait := 2*w.oneWay + period; w.loses(at-w.oneWay) && wait < time.Minute; wait *= 2 {
 		at += wait
 	}
 	*way = max(*way, at)
@@ -85,40 +92,54 @@ func (w *weather) move() {
 	w.connections, w.writing, w.awaited = [2]connection{}, nil, false
 }
 
-// endure returns the longest time for which the owner kept its session and saw no write saved.
-func endure(t *testing.T, seed uint64, loss float64) (longest time.Duration, ended bool) {
+// endure returns the longest time for which an owner kept its session and saw no write saved.
+func endure(t *testing.T, seed uint64, w weather) (longest time.Duration, ended bool) {
 	s := newStage(t)
 	s.random = rand.New(rand.NewPCG(seed, 0))
 	pick := func(words ...string) time.Duration { return s.duration(words[s.random.IntN(len(words))]) }
 	s.start(pick("1.7s", "7s", "10s"))
 	s.run(pick("3s", "4s", "5s"))
-	w := &weather{stage: s, loss: loss, oneWay: pick("50ms", "500ms"), pause: pick("200ms", "1s"), large: seed%2 == 0, savedAt: s.now}
-	s.weather = w
+	w.stage, w.oneWay, w.pause, w.savedAt = s, pick("50ms", "500ms"), pick("200ms", "1s"), s.now
+	s.weather = &w
 	for s.now < 40*time.Second && !s.ended {
 		w.work()
 		if s.holder.Overdue(s.now, theSession) != nil && s.random.IntN(500) == 0 {
 			w.move()
 		}
 		s.run(10 * time.Millisecond)
-		w.longest = max(w.longest, s.now-w.savedAt, s.heirActs-w.savedAt)
+		longest = max(longest, s.now-w.savedAt, s.heirActs-w.savedAt)
 	}
-	return w.longest, s.ended
+	return longest, s.ended
+}
+
+func worstOf(t *testing.T, w weather) (worst time.Duration) {
+	evictions := 0
+	for seed := range *seeds {
+		longest, ended := endure(t, seed, w)
+		worst = max(worst, longest)
+		if longest > 15*time.Second {
+			t.Logf("seed %d: %v without a write", seed, longest)
+		}
+		if ended {
+			evictions++
+		}
+	}
+	t.Logf("loss %v, down %v, large %v: %d evictions, and at most %v without a write", w.loss, w.down, w.large, evictions, worst)
+	return worst
 }
 
 func TestAnOwnerOnALossyWayWritesOrGoes(t *testing.T) {
-	for _, loss := range []float64{0.2, 0.3, 0.4, 0.6} {
-		evictions, late, worst := 0, 0, time.Duration(0)
-		for seed := range *seeds {
-			longest, ended := endure(t, seed, loss)
-			worst = max(worst, longest)
-			if longest > 15*time.Second {
-				late++
-				t.Errorf("seed %d, loss %v: %v without a write", seed, loss, longest)
-			}
-			if ended {
-				evictions++
-			}
-		}
-		t.Logf("loss %v: %d evictions, %d late, and at most %v without a write", loss, evictions, late, worst)
+	for _, w := range []weather{{loss: 0.2}, {loss: 0.3}, {loss: 0.4}, {loss: 0.6}, {loss: 0.02, down: 2 * time.Second}} {
+		require.Less(t, worstOf(t, w), 15*time.Second)
+		w.large = true
+		require.Less(t, worstOf(t, w), 15*time.Second)
 	}
+	require.Less(t, worstOf(t, weather{loss: 0.02, down: 3 * time.Second}), 15*time.Second)
+}
+
+// A known issue. A node takes the first outage for a single one, and a write that waits behind its touches for a busy cell's.
+func TestAnOwnerWhoseWritesAreOvertakenOnAFlappingWayStillGoesLate(t *testing.T) {
+	worst := worstOf(t, weather{loss: 0.02, down: 3 * time.Second, large: true})
+	require.Greater(t, worst, 15*time.Second, "the known issue is gone")
+	require.Less(t, worst, 17*time.Second)
 }

@@ -276,7 +276,7 @@ func (s *stage) send(from, to string, deliver func()) {
 	}
 	if w := s.weather; w != nil && from[0] != 'a' && to[0] != 'a' && to != "cell" {
 		delay = w.oneWay
-		if s.random.Float64() < w.loss {
+		if w.loses(s.now) {
 			return
 		}
 	}

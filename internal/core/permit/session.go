@@ -25,7 +25,7 @@ type session struct {
 	// blocked is what the newest says of its writes to all cells, and provenAt the time of the last that did not.
 	blocked  bool
 	provenAt time.Duration
-	// broughtBy is the workBy that the newest brings from another node.
+	// broughtBy is the workBy that the newest brings from another node, or Never.
 	broughtBy time.Duration
 	// narrow is what the newest says of large packets.
 	narrow bool
@@ -84,13 +84,19 @@ func (s *session) newest() renewal {
 
 // arrive notes a session that comes from another node. No move starts its time anew.
 func (s *session) arrive(now time.Duration, sequence uint64, blocked Blockage) {
-	s.broughtBy = now + cmp.Or(min(blocked.Left, lengthFor(s.ttl)), trialTime)
+	s.broughtBy = Never
+	if blocked.Left != 0 {
+		s.broughtBy = now + min(blocked.Left, lengthFor(s.ttl))
+	}
 	if len(s.renewals) == 0 && sequence > 1 || s.guest && !blocked.Guest {
 		for _, l := range s.links {
 			l.arrivedAt = now
 			l.answeredAt = Never
 			l.believedSince = now
 			l.workBy = s.broughtBy
+			if l.workBy == Never {
+				l.workBy = now + trialTime
+			}
 		}
 	}
 	s.guest = blocked.Guest
