@@ -155,7 +155,7 @@ func (p *panel) assess(now, ttl time.Duration) {
 	}
 	p.relapsed = p.relapsed && now-p.failedAt < permitTime
 	p.failing = fails || p.relapsed || p.failing && (share < soundShare || lossyLanes >= 2)
-	p.lossy = silence >= deafAfter || lossyLanes > 0
+	p.lossy = silence >= replaceAfter || lossyLanes > 0
 }
 
 // noteAnswers follows the panels' answers. A gap of 1.2 s between two asks for 3.2 s of patience.
