@@ -14,8 +14,10 @@
   A frame now holds at most four acquires that create nothing (`TestFewAcquiresOfUnknownValuesShareAnAnswer`, which failed before). A burst of those takes up to three times as many frames; its speed was not measured.
   The case then failed in 1 of 12 runs with six fleets on four cores, and 6 of 16 with eight. In each of those six the leader changed as the burst began, so that the answers crossed the link twice.
   A leader now waits for 14 s after a large answer before it follows its writers. `TestLeadershipStaysWhileALargeAnswerMayBeCrossing` fails without that.
-- **Open:** the case still failed in 1 of 16 runs with eight fleets on four cores, and 2 of 24 with six on three. Both of those evicted only the small writer.
+- **After that** the case still failed in 1 of 16 runs with eight fleets on four cores, and 2 of 24 with six on three. Both of those evicted only the small writer.
   In one, the leader changed 1.3 s into the burst, while a new lease went into doubt: the answers crossed twice, and the writer was lost after 7.6 s. The logs do not say why it changed.
   In the other the leader stayed, and the writer was lost after 13.9 s. All of a burst's frames leave at once, so its write waits behind 16 MB of answers, for 13 s. By reading, one gap of 1.5 s with no bytes then makes the node call the way slow until that write is saved.
   The wait alone is not enough: with 24 records, in one run, the write timed out and the lease was kept.
   The cure for both would be to send large values apart from the stream's answers, as reads do. That was not tried. To bound the acquires in flight instead would allow four in a round trip.
+- **With permits** it failed when the touches' answers waited behind all 16 MB, for over 10 s. So acquires of records that may exist now have a window: 4 MB of values, taken to be like the last minute's, or else as large as any.
+  That avoids the four in a round trip, but a first burst of over four takes one round trip more. `TestATouchWaitsBehindFewLargeValues` shows both. Nine to eleven of the sixteen acquires run out of time, as eleven did just before.

@@ -254,7 +254,6 @@ func (h *Holder) sendRenewals(now time.Duration) {
 	}
 	for _, l := range h.lanes {
 		h.steer(now, l)
-		l.lossy = l.lossy || l.flaps(now)
 		var due []*session
 		for _, s := range h.sessions {
 			if s.due && s.uses(l) {

@@ -44,12 +44,12 @@ func TestTimings(t *testing.T) {
 	require.Less(t, 2*period+unsupportedAfter(ttl)+4*roundTrip, ttl*31/32, "and is answered before any doubt")
 	require.Greater(t, unsupportedAfter(ttl), 3*period, "two lost renewals cause none")
 	require.Greater(t, trialTime-ttl, election, "a trial lasts until the next touch is answered")
-	require.Less(t, max(deafAfter+ttl, unsupportedAfter(ttl)+period+withDrift(trialTime))+2*roundTrip, 7*time.Second, "a deaf region fails over in 7 s")
+	require.Less(t, max(trialTime+ttl, unsupportedAfter(ttl)+period+withDrift(trialTime))+2*roundTrip, 7*time.Second, "a deaf region fails over in 7 s")
 	require.Less(t, mostPatience, permitTime)
 	require.Less(t, (repeats-1)*noticeGap, mostHold, "all repeats of a withdrawal are in time")
 	require.Greater(t, warnAhead, period+noticeGap, "a dark region's standbys are missed before its owners are ended")
 	require.Greater(t, blockedFor-ttl, 7*period+2*roundTrip, "a guest is kept until its session has moved")
-	require.Less(t, replaceAfter, deafAfter)
+	require.Less(t, replaceAfter, trialTime)
 	require.Less(t, gather, noticeGap)
 }
 

@@ -144,6 +144,7 @@ func (p *panel) assess(now, ttl time.Duration) {
 	silence := min(waited, now-p.echoedAt)
 	lossyLanes := 0
 	for _, b := range p.backings {
+		b.lane.lossy = b.lane.lossy || b.lane.flaps(now)
 		if b.lane.lossy {
 			lossyLanes++
 		}
@@ -155,7 +156,7 @@ func (p *panel) assess(now, ttl time.Duration) {
 	}
 	p.relapsed = p.relapsed && now-p.failedAt < permitTime
 	p.failing = fails || p.relapsed || p.failing && (share < soundShare || lossyLanes >= 2)
-	p.lossy = silence >= replaceAfter || lossyLanes > 0
+	p.lossy = silence >= trialTime || lossyLanes > 0
 }
 
 // noteAnswers follows the panels' answers. A gap of 1.2 s between two asks for 3.2 s of patience.
@@ -199,5 +200,5 @@ func (s *session) patienceAt(now time.Duration) time.Duration {
 
 // deaf reports whether the session's renewals should keep no support alive, since no answer comes in time to be of use.
 func (s *session) deaf(now time.Duration) bool {
-	return !slices.ContainsFunc(s.panels, func(p *panel) bool { return p.waited(now) < deafAfter })
+	return !slices.ContainsFunc(s.panels, func(p *panel) bool { return p.waited(now) < trialTime })
 }

@@ -24,13 +24,11 @@ const (
 	touchEvery = 3 * time.Second
 	touchGap   = time.Second
 	// A node that has lost its sponsors may be deaf. Until a cell's answer shows otherwise, it asks for only trialTime.
-	// A session with less than that left inherits nothing.
+	// After as long without two sponsors' answers it lets its supports lapse. A session with less than that left inherits nothing.
 	trialTime = 4 * time.Second
 	// A permit runs out only after its cell has served for settleTime while the next touch was due.
 	settleTime = 4 * time.Second
 
-	// A node whose renewal two sponsors have not answered for deafAfter lets its supports lapse.
-	deafAfter = 4 * time.Second
 	// A sponsor that is silent for replaceAfter, while two others answer, is replaced. It is then probed as often.
 	replaceAfter = 2 * time.Second
 	// After a lost datagram, all three sponsors answer every renewal for lossCounts. With 1% loss that is for good.
