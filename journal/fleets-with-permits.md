@@ -61,3 +61,5 @@ By the line it needs 260 of our cores and the tunnels as much again, so we take 
 **It failed,** at `f3c19175` with cells of five sites: 112,218 false failovers, 223,965 grants after 15 s, and a write gap of 6.4 s at p50 and 54 at p99. No write was lost and no fence repeated.
 Nodes used 300 cores and 663 GB. Two regions had collapsed in the set-up, mostly since [standbys multiplied](standbys-under-lateness.md).
 Besides, each step of a node went through all its cells, each step of a cell through all its sessions, and leaders gave way to each other 1,002 times.
+
+With those cured, we ask again.
