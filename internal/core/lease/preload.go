@@ -3,10 +3,10 @@ package lease
 // maxPreloadedBytes bounds the values that are read ahead of a failover. The rest are read when granted.
 const maxPreloadedBytes = 48 << 20
 
-// preloaded holds values that grants are about to need. It changes no answer.
+// preloaded lists the records whose values grants are about to need. It changes no answer.
 type preloaded struct {
-	values map[*record][]byte
-	bytes  int
+	records []*record
+	bytes   int
 	// lacks is how much of maxPreloadedBytes the node cannot spare.
 	lacks int
 	// next is how far each session's records have been read.
@@ -21,20 +21,52 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 	if c == nil {
 		return 0
 	}
-	if p.values == nil {
-		p.values, p.next = map[*record][]byte{}, map[*session]uint64{}
+	if p.next == nil {
+		p.next = map[*session]uint64{}
 	}
+	values := runReader{State: s, wants: func(_, r *record) bool { return r.owner.session == c && !r.preloaded }}
 	c.records.AscendGreaterOrEqual(&record{position: p.next[c]}, func(r *record) bool {
 		if seen == count || p.bytes >= maxPreloadedBytes-p.lacks {
 			return false
 		}
-		value := s.value(r)
-		p.values[r], p.bytes, p.next[c] = value, p.bytes+len(value)+eventOverheadBytes, r.position+1
+		if r.written == nil && r.version > 0 {
+			s.preloadRun(&values, r)
+		}
+		p.next[c] = r.position + 1
 		seen++
 		return true
 	})
 	return seen
 }
 
+// preloadRun reads a record's value, and those of its owner's records that lie right behind it.
+func (s *State) preloadRun(values *runReader, first *record) {
+	p := &s.preloaded
+	keep := func(r *record, value []byte) {
+		r.written, r.preloaded = value, true
+		p.records = append(p.records, r)
+		p.bytes += len(value) + eventOverheadBytes
+	}
+	keep(first, values.read(first, min(pageBytes, maxPreloadedBytes-p.lacks-p.bytes)))
+	if values.values == nil {
+		return
+	}
+	s.ordered.AscendGreaterOrEqual(first, func(r *record) bool {
+		if value := values.values[r.valueKey]; value != nil && r.written == nil && values.wants(first, r) {
+			keep(r, value)
+		}
+		return r.key < values.last
+	})
+	// The run's memory is no longer spare.
+	values.values, s.spare.values = nil, nil
+}
+
 // DropPreloaded frees what Preload has read.
-func (s *State) DropPreloaded() { s.preloaded = preloaded{} }
+func (s *State) DropPreloaded() {
+	for _, r := range s.preloaded.records {
+		if r.preloaded {
+			r.written, r.preloaded = nil, false
+		}
+	}
+	s.preloaded = preloaded{}
+}

@@ -18,7 +18,7 @@ type record struct {
 	fence         Fence
 	// sequence is that of the lease's last write, and refused that of the last which did not apply.
 	sequence, refused uint64
-	// written is the value if it has changed since the table was last told, and otherwise nil.
+	// written is the value if it has changed since the table was last told or is preloaded, and otherwise nil.
 	written []byte
 
 	// The fields below decide where the record is indexed; change them only inside reindex.
@@ -63,7 +63,7 @@ type record struct {
 	// withdrawn says that the owner has been told that its lease is over, and may yet believe in it.
 	withdrawn bool
 
-	unsaved, removed bool
+	unsaved, removed, preloaded bool
 	// size is that of the value.
 	size uint32
 }
@@ -139,9 +139,6 @@ func (s *State) value(r *record) []byte {
 	if r.written != nil {
 		return r.written
 	}
-	if value, found := s.preloaded.values[r]; found {
-		return value
-	}
 	value, found := s.table.Get(r.valueKey)
 	if !found {
 		panic("lease: a written record has no value")
@@ -151,7 +148,7 @@ func (s *State) value(r *record) []byte {
 
 // setValue keeps a value out of the table until the next checkpoint, which a later one may overtake.
 func (s *State) setValue(r *record, value []byte) {
-	delete(s.preloaded.values, r)
+	r.preloaded = false
 	s.resize(r, len(value))
 	if r.written = value; value == nil {
 		r.written = []byte{}

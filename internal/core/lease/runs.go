@@ -28,7 +28,7 @@ type runReader struct {
 
 // read returns a record's value. The page has room for about so many more bytes.
 func (p *runReader) read(r *record, room int) []byte {
-	if _, preloaded := p.preloaded.values[r]; preloaded || r.written != nil || r.version == 0 {
+	if r.written != nil || r.version == 0 {
 		return p.value(r)
 	}
 	if r.key < p.first || r.key > p.last {

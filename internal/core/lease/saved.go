@@ -89,11 +89,14 @@ func (s *State) saveRecords(records []*record) {
 			saved := r.save()
 			saved.Episode = r.episode.savedNumber()
 			s.table.Set(recordPrefix+r.key, wire.Encode(saved))
-			if r.written != nil {
+			if r.written != nil && !r.preloaded {
 				s.table.Set(r.valueKey, r.written)
 			}
 		}
-		r.unsaved, r.written = false, nil
+		r.unsaved = false
+		if !r.preloaded {
+			r.written = nil
+		}
 	}
 }
 

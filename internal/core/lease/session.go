@@ -311,6 +311,12 @@ func (s *State) Session(id SessionID) (Session, bool) {
 	return Session{}, false
 }
 
+// Holds reports whether a session is attached and has leases.
+func (s *State) Holds(id SessionID) bool {
+	c := s.sessions[id]
+	return c != nil && c.held > 0
+}
+
 // Sessions visits the attached sessions in the order of their IDs.
 func (s *State) Sessions(visit func(Session) bool) {
 	for _, c := range s.attached {
