@@ -36,3 +36,15 @@ func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
 	r.pacing.strainedAt = r.now - time.Second
 	require.Zero(t, offer(), "from a node that is short of processor time itself")
 }
+
+func TestLoadThatStarvesEveryLeaderIsPassedOnOnlyOnce(t *testing.T) {
+	r := &Replica{Config: Config{Site: "b"}, now: time.Minute}
+	r.Starved = true
+	last := r.addPeer("a")
+	last.heardAt, last.heartbeat.CommitMs = r.now, 80
+	require.False(t, r.sharesShortage())
+	last.heartbeat.LedSlowlyMs = 300
+	require.True(t, r.sharesShortage())
+	r.Starved = false
+	require.False(t, r.sharesShortage(), "a leader with a bad link")
+}
