@@ -48,6 +48,7 @@ func nodeCommand() *cobra.Command {
 		// The other commands and their flags are a tenth of a small node's heap.
 		command.Root().ResetCommands()
 		budget.LimitHeap()
+		go budget.GovernCollection(ctx)
 		go threads.GovernNode(ctx)
 		return node.Run(ctx, cfg, log)
 	})

@@ -229,8 +229,13 @@ type Envelope struct {
 	Born    uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
 	Lineage uint64 `protobuf:"fixed64,91,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// With a vote, a pledge, a recovery election or a seat: the sender's Identity.runs. Alone: the run that supersedes the receiver.
-	Runs          []*Run      `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
-	Withdrawal    *Withdrawal `protobuf:"bytes,60,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	Runs       []*Run      `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
+	Withdrawal *Withdrawal `protobuf:"bytes,60,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	// Gives a follower a frame that is on its way to the leader. It asks for nothing, and gets no answer.
+	FrameCopy *Request `protobuf:"bytes,150,opt,name=frame_copy,json=frameCopy,proto3" json:"frame_copy,omitempty"`
+	// From a follower: the indexes of abridged entries whose copies have not come. From the leader: such entries in full.
+	Lacking       []uint64 `protobuf:"varint,151,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
+	Supplied      []*Entry `protobuf:"bytes,152,rep,name=supplied,proto3" json:"supplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +385,27 @@ func (x *Envelope) GetRuns() []*Run {
 func (x *Envelope) GetWithdrawal() *Withdrawal {
 	if x != nil {
 		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *Envelope) GetFrameCopy() *Request {
+	if x != nil {
+		return x.FrameCopy
+	}
+	return nil
+}
+
+func (x *Envelope) GetLacking() []uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
+func (x *Envelope) GetSupplied() []*Entry {
+	if x != nil {
+		return x.Supplied
 	}
 	return nil
 }
@@ -692,7 +718,11 @@ type Request struct {
 	// Makes a ping as large as the frames that are late.
 	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
 	// With a ping: an operator says that the replica's disk is the one that it last wrote.
-	Vouch         bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Vouch bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// With a frame: the followers that were sent a copy.
+	CopiedTo []string `protobuf:"bytes,150,rep,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"`
+	// Spare bytes that are encoded just before the command of such a frame, so that it becomes an entry where it lies.
+	HeaderRoom    []byte `protobuf:"bytes,500,opt,name=header_room,json=headerRoom,proto3" json:"header_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +883,20 @@ func (x *Request) GetVouch() bool {
 	return false
 }
 
+func (x *Request) GetCopiedTo() []string {
+	if x != nil {
+		return x.CopiedTo
+	}
+	return nil
+}
+
+func (x *Request) GetHeaderRoom() []byte {
+	if x != nil {
+		return x.HeaderRoom
+	}
+	return nil
+}
+
 type Reply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -889,9 +933,11 @@ type Reply struct {
 	Starved bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	// In the answer to a frame: when the leader next wants routine writes to arrive, if they come on the widest
 	// beat; how crowded its machine is; and the most crowding that its quorum is far enough to heed.
-	BeatInUs      uint64 `protobuf:"varint,80,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
-	Crowding      uint32 `protobuf:"varint,81,opt,name=crowding,proto3" json:"crowding,omitempty"`
-	MostCrowding  uint32 `protobuf:"varint,82,opt,name=most_crowding,json=mostCrowding,proto3" json:"most_crowding,omitempty"`
+	BeatInUs     uint64 `protobuf:"varint,80,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
+	Crowding     uint32 `protobuf:"varint,81,opt,name=crowding,proto3" json:"crowding,omitempty"`
+	MostCrowding uint32 `protobuf:"varint,82,opt,name=most_crowding,json=mostCrowding,proto3" json:"most_crowding,omitempty"`
+	// To a subscriber in the successor region: the voters that would take its first writes after the loss of the leader's.
+	Survivors     []string `protobuf:"bytes,150,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1138,13 @@ func (x *Reply) GetMostCrowding() uint32 {
 		return x.MostCrowding
 	}
 	return 0
+}
+
+func (x *Reply) GetSurvivors() []string {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
 }
 
 // DesiredVoters names the sites that should vote, the preferred leader first.
@@ -2999,11 +3052,13 @@ func (x *RaftMessage) GetContext() []byte {
 
 // Entry is a Raft log entry.
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Data  []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// Only in an append: the data goes on with the command of a copied frame.
+	Abridged      *Abridgement `protobuf:"bytes,150,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3066,6 +3121,83 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
+func (x *Entry) GetAbridged() *Abridgement {
+	if x != nil {
+		return x.Abridged
+	}
+	return nil
+}
+
+// Abridgement names a copied frame.
+type Abridgement struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Site     string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Stream   uint64                 `protobuf:"varint,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The CRC-32C of the entry's whole data.
+	Checksum      uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abridgement) Reset() {
+	*x = Abridgement{}
+	mi := &file_wire_group_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abridgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abridgement) ProtoMessage() {}
+
+func (x *Abridgement) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abridgement.ProtoReflect.Descriptor instead.
+func (*Abridgement) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Abridgement) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Abridgement) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *Abridgement) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Abridgement) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // LogRecord is one atomic write to a replica's log on disk.
 type LogRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3086,7 +3218,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3230,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3243,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{25}
+	return file_wire_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -3171,7 +3303,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[26]
+	mi := &file_wire_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3315,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[26]
+	mi := &file_wire_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3391,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xb4\x06\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xb8\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -3279,7 +3411,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04runs\x18\\ \x03(\v2\x11.kestrel.wire.RunR\x04runs\x128\n" +
 	"\n" +
 	"withdrawal\x18< \x01(\v2\x18.kestrel.wire.WithdrawalR\n" +
-	"withdrawal\"G\n" +
+	"withdrawal\x125\n" +
+	"\n" +
+	"frame_copy\x18\x96\x01 \x01(\v2\x15.kestrel.wire.RequestR\tframeCopy\x12\x19\n" +
+	"\alacking\x18\x97\x01 \x03(\x04R\alacking\x120\n" +
+	"\bsupplied\x18\x98\x01 \x03(\v2\x13.kestrel.wire.EntryR\bsupplied\"G\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x18\n" +
@@ -3298,7 +3434,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x8d\x04\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xcd\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -3318,7 +3454,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\"\x83\x06\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\x12\x1c\n" +
+	"\tcopied_to\x18\x96\x01 \x03(\tR\bcopiedTo\x12 \n" +
+	"\vheader_room\x18\xf4\x03 \x01(\fR\n" +
+	"headerRoom\"\xa2\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3345,7 +3484,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"beat_in_us\x18P \x01(\x04R\bbeatInUs\x12\x1a\n" +
 	"\bcrowding\x18Q \x01(\rR\bcrowding\x12#\n" +
-	"\rmost_crowding\x18R \x01(\rR\fmostCrowding\"V\n" +
+	"\rmost_crowding\x18R \x01(\rR\fmostCrowding\x12\x1d\n" +
+	"\tsurvivors\x18\x96\x01 \x03(\tR\tsurvivors\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +
@@ -3561,12 +3701,18 @@ const file_wire_group_proto_rawDesc = "" +
 	" \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\v \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
-	"\acontext\x18\f \x01(\fR\acontext\"Y\n" +
+	"\acontext\x18\f \x01(\fR\acontext\"\x91\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb0\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x126\n" +
+	"\babridged\x18\x96\x01 \x01(\v2\x19.kestrel.wire.AbridgementR\babridged\"q\n" +
+	"\vAbridgement\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"\xb0\x01\n" +
 	"\tLogRecord\x122\n" +
 	"\bidentity\x18\x01 \x01(\v2\x16.kestrel.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12-\n" +
@@ -3595,7 +3741,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Reply_Outcome)(0),         // 1: kestrel.wire.Reply.Outcome
@@ -3625,9 +3771,10 @@ var file_wire_group_proto_goTypes = []any{
 	(*Proposal)(nil),           // 25: kestrel.wire.Proposal
 	(*RaftMessage)(nil),        // 26: kestrel.wire.RaftMessage
 	(*Entry)(nil),              // 27: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 28: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 29: kestrel.wire.ReplicaStatus.Peer
-	(*Withdrawal)(nil),         // 30: kestrel.wire.Withdrawal
+	(*Abridgement)(nil),        // 28: kestrel.wire.Abridgement
+	(*LogRecord)(nil),          // 29: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 30: kestrel.wire.ReplicaStatus.Peer
+	(*Withdrawal)(nil),         // 31: kestrel.wire.Withdrawal
 }
 var file_wire_group_proto_depIdxs = []int32{
 	26, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
@@ -3641,39 +3788,42 @@ var file_wire_group_proto_depIdxs = []int32{
 	6,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	5,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
 	4,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	30, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
-	26, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	10, // 13: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	18, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	1,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	11, // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	10, // 17: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	29, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	15, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	15, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 22: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	13, // 23: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	24, // 24: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	14, // 25: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	2,  // 26: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 27: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	22, // 28: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	20, // 29: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	10, // 30: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	4,  // 31: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	21, // 32: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	4,  // 33: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	24, // 34: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	10, // 35: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	27, // 36: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	23, // 37: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	27, // 38: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
+	8,  // 12: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
+	27, // 13: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
+	26, // 14: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	10, // 15: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	18, // 16: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	1,  // 17: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	11, // 18: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	10, // 19: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	30, // 20: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	15, // 21: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 22: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	15, // 23: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 24: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	13, // 25: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	24, // 26: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	14, // 27: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	2,  // 28: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 29: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	22, // 30: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	20, // 31: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	10, // 32: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	4,  // 33: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	21, // 34: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	4,  // 35: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	24, // 36: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	10, // 37: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	27, // 38: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	28, // 39: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	23, // 40: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	27, // 41: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -3688,7 +3838,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

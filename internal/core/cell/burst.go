@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
@@ -13,8 +14,10 @@ const preloadStep = 256
 type burst struct {
 	near   bool
 	overAt time.Duration
-	// suspects are the register's, as of the last review. A cell may have thousands of sessions, and few of these.
+	// suspects are those of the register's that held leases at the last review. A cell may have thousands of sessions, and few of these.
 	suspects []lease.SessionID
+	// prepared says that there is nothing to read ahead until the next.
+	prepared bool
 }
 
 // BurstNear reports whether an owner's records are likely to move in a moment.
@@ -30,7 +33,8 @@ func (c *Cell) suspectOwners(visit func(lease.Session) bool) {
 }
 
 func (c *Cell) expectBurst() {
-	c.burst.suspects = c.register.Suspects(c.burst.suspects[:0])
+	c.burst.suspects = slices.DeleteFunc(c.register.Suspects(c.burst.suspects[:0]), func(id lease.SessionID) bool { return !c.state.Holds(id) })
+	c.burst.prepared = false
 	if c.burst.near = c.expiryNear(); c.burst.near {
 		c.burst.overAt = c.now + burstLasts
 	} else if c.now > c.burst.overAt {
@@ -58,10 +62,10 @@ func (c *Cell) redirectSubscribers() {
 // prepareBurst reads ahead some values of unheard owners, and reports whether there are more. Heirs
 // are chosen near the leader, so only a replica there, at which they wait, will be asked for them.
 func (c *Cell) prepareBurst() bool {
-	if !c.burst.near || !c.Serves() {
+	if !c.burst.near || c.burst.prepared || !c.Serves() {
 		return false
 	}
-	if leader := c.Leader(); leader != "" && c.Geography.RegionOf(leader) != c.Geography.RegionOf(c.Site) {
+	if !c.BesideNextLeader() {
 		return false
 	}
 	left := preloadStep
@@ -71,5 +75,6 @@ func (c *Cell) prepareBurst() bool {
 		}
 		return left > 0
 	})
+	c.burst.prepared = left > 0
 	return left == 0
 }

@@ -24,8 +24,8 @@ const (
 type carrying struct {
 	// orders are the consignments that wait for this replica's log.
 	orders []waiting[*wire.Consignment]
-	// early are the appends that have overtaken one on the other path, by index.
-	early []waiting[*raftpb.Message]
+	// early are the appends that have overtaken one on the other path or their copies, by index.
+	early []waiting[*earlyAppend]
 	// reached is how far the log had grown at grewAt.
 	reached uint64
 	grewAt  time.Duration
@@ -40,11 +40,13 @@ type waiting[T any] struct {
 // carriage is how a leader's large appends reach one follower.
 type carriage struct {
 	carrier *peer
-	// consigned is the last index that has gone out of order, until the follower has answered for it.
+	// consigned is the last index that has gone out of order or abridged, until the follower has answered for it.
 	consigned   uint64
 	directUntil time.Duration
 	// carriedMore is how many more bytes the carrier has sent than the leader.
 	carriedMore int
+	// abridged has in full the entries that the follower may yet ask for.
+	abridged []*wire.Entry
 }
 
 // planCarriage takes the followers that keep up, nearest first.
@@ -62,7 +64,7 @@ func (r *Replica) planCarriage(voters []*peer) {
 }
 
 // consign takes a follower's stream if it is large, and either gives it to the carrier or sends it as the carrier would.
-func (r *Replica) consign(p *peer) bool {
+func (r *Replica) consign(p *peer, messages []*wire.RaftMessage) bool {
 	if p.carrier == nil || r.role != raft.StateLeader || p.streamBytes < r.ChunkBytes/carriedShare ||
 		slices.ContainsFunc(p.stream, func(message *raftpb.Message) bool { return message.GetType() != raftpb.MsgApp }) {
 		return false
@@ -71,12 +73,12 @@ func (r *Replica) consign(p *peer) bool {
 		p.carriedMore -= p.streamBytes
 		last := p.stream[len(p.stream)-1]
 		p.consigned = max(p.consigned, last.GetIndex()+uint64(len(last.Entries)))
-		r.send(p.site, PathBurst, &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: true})
+		r.send(p.site, PathBurst, &wire.Envelope{Raft: messages, Unordered: true})
 		return true
 	}
 	p.carriedMore += p.streamBytes
 	envelope := &wire.Envelope{}
-	for _, message := range messagesToWire(p.stream) {
+	for _, message := range messages {
 		order := &wire.Consignment{Site: p.site, Append: message, LastTerm: message.LogTerm, LastIndex: message.Index}
 		if n := len(message.Entries); n > 0 {
 			order.LastTerm, order.LastIndex = message.Entries[n-1].Term, message.Entries[n-1].Index
@@ -91,6 +93,9 @@ func (r *Replica) consign(p *peer) bool {
 
 // answered takes the follower's answer to an append.
 func (c *carriage) answered(now time.Duration, answer *raftpb.Message) {
+	if !answer.GetReject() {
+		c.abridged = slices.DeleteFunc(c.abridged, func(entry *wire.Entry) bool { return entry.Index <= answer.GetIndex() })
+	}
 	switch {
 	case c.consigned == 0:
 	case answer.GetReject():
@@ -136,12 +141,12 @@ func (r *Replica) carry() {
 
 // onUnordered keeps an append that may have overtaken another. Raft would reject it, and the leader
 // would send all that is in flight again.
-func (r *Replica) onUnordered(from string, message *raftpb.Message) {
+func (r *Replica) onUnordered(from string, message *earlyAppend) {
 	c := &r.carrying
-	i, _ := slices.BinarySearchFunc(c.early, message.GetIndex(), func(w waiting[*raftpb.Message], index uint64) int {
+	i, _ := slices.BinarySearchFunc(c.early, message.GetIndex(), func(w waiting[*earlyAppend], index uint64) int {
 		return cmp.Compare(w.item.GetIndex(), index+1)
 	})
-	c.early = slices.Insert(c.early, i, waiting[*raftpb.Message]{message, from, r.now})
+	c.early = slices.Insert(c.early, i, waiting[*earlyAppend]{message, from, r.now})
 	r.takeEarly()
 }
 
@@ -149,14 +154,21 @@ func (r *Replica) onUnordered(from string, message *raftpb.Message) {
 func (r *Replica) takeEarly() {
 	c := &r.carrying
 	overdue := len(c.early) > maxInflightAppends ||
-		slices.ContainsFunc(c.early, func(w waiting[*raftpb.Message]) bool { return r.waitedInVain(w.since) })
+		slices.ContainsFunc(c.early, func(w waiting[*earlyAppend]) bool { return r.waitedInVain(w.since) })
+	for _, w := range c.early {
+		w.item.gaps = slices.DeleteFunc(w.item.gaps, r.copies.fill)
+	}
 	for len(c.early) > 0 {
 		r.takeReady()
 		next := c.early[0]
-		if !overdue && next.item.GetIndex() > max(r.appended, r.LastIndex()) {
+		whole := len(next.item.gaps) == 0
+		waits := !whole || next.item.GetIndex() > max(r.appended, r.LastIndex())
+		if waits && !overdue && next.item.GetTerm() >= r.identity.Term {
 			return
 		}
 		c.early = slices.Delete(c.early, 0, 1)
-		r.onRaft(next.from, next.item)
+		if whole {
+			r.onRaft(next.from, next.item.Message)
+		}
 	}
 }

@@ -72,6 +72,7 @@ func (r *Replica) onFrame(c caller, frame *wire.Request) {
 		r.reply(c, outcome, answer)
 	})
 	p.inlet, p.patient = inlet, frame.Patient
+	p.copied = copiesOf(c.site, frame)
 }
 
 // strayFrame reports whether a proposal is a frame that can no longer follow those before it. A

@@ -224,8 +224,8 @@ func (r *Replica) sendStream(p *peer) {
 	if last := p.stream[len(p.stream)-1]; len(last.Entries) > 0 && p.timed == 0 {
 		p.timed, p.timedAt = last.GetIndex()+uint64(len(last.Entries)), r.now
 	}
-	if !r.consign(p) {
-		envelope := &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: p.consigned != 0}
+	if messages := messagesToWire(p.stream); r.abridge(p, messages) || !r.consign(p, messages) {
+		envelope := &wire.Envelope{Raft: messages, Unordered: p.consigned != 0}
 		if r.awaitsSeat(p) {
 			// The append is for an identity that the peer takes only on a heartbeat, which must not come later.
 			envelope.Heartbeat = r.heartbeatFor(p)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -96,6 +97,11 @@ func (r *Replica) push(changed []string) {
 		if u.due = false; u.ended {
 			continue
 		}
+		if !u.owed && r.leavesValues() {
+			p.end(u)
+			r.reply(u.caller, wire.Reply_BUSY, nil)
+			continue
+		}
 		var answer []byte
 		next, news := u.query, false
 		if u.progress < u.credit {
@@ -103,7 +109,7 @@ func (r *Replica) push(changed []string) {
 		}
 		if !news {
 			if u.owed {
-				r.reply(u.caller, wire.Reply_OK, nil)
+				r.settle(u)
 			}
 			u.owed = false
 			continue
@@ -117,6 +123,26 @@ func (r *Replica) push(changed []string) {
 		if next == nil {
 			p.end(u)
 		} else {
+			p.check(u)
+		}
+	}
+}
+
+// settle answers a subscriber for which there is no news.
+func (r *Replica) settle(u *subscription) {
+	reply := r.newReply(u.caller, wire.Reply_OK, nil)
+	if u.origin == "" && r.sameRegion(u.site, r.Site) {
+		reply.Survivors = r.survivors
+	}
+	r.Network.Reply(u.site, u.path, reply)
+}
+
+// answerSubscribers has those of this region answered, as if they had renewed.
+func (r *Replica) answerSubscribers() {
+	p := &r.pushes
+	for _, id := range slices.Sorted(maps.Keys(p.byID)) {
+		if u := p.byID[id]; r.sameRegion(u.site, r.Site) {
+			u.owed = true
 			p.check(u)
 		}
 	}

@@ -15,12 +15,15 @@ type heldReply struct {
 	until     time.Time
 }
 
+// AnnouncesFailover reports whether a reply only tells of a hold, ahead of the grants.
+func AnnouncesFailover(reply *wire.Reply) bool { return reply.Id == 0 && reply.HoldId != 0 }
+
 // receive takes a reply from a site, which came through a proxy if via is set. A group's replies stay in order.
 func (c *Caller) receive(site, via string, reply *wire.Reply) {
 	g := c.byID[group.ID(reply.Group)]
 	switch {
 	case g == nil:
-	case reply.Id == 0 && reply.HoldId != 0:
+	case AnnouncesFailover(reply):
 		c.holdEnd(g.voter(site), reply)
 	case reply.HoldUs == 0 && g.held.Len() == 0:
 		c.take(g, site, via, reply)

@@ -9,9 +9,10 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// The numbers of Envelope.request and Request.command.
+// The numbers of Envelope.request, Envelope.frame_copy and Request.command.
 const (
 	requestField = 4
+	copyField    = 150
 	commandField = 3
 )
 
@@ -28,13 +29,13 @@ func (c *Caller) post(site, via string, bulk bool, envelope []byte) bool {
 	return c.Network.ToProxy(via, bulk, wire.Encode(&wire.Proxied{Site: site, Envelope: envelope, Bulk: bulk}))
 }
 
-// encodeFrame encodes an envelope whose request holds the command, and copies the values only once.
-func encodeFrame(envelope *wire.Envelope, request *wire.Request, command *wire.Command) []byte {
+// encodeFrame encodes an envelope with a request in some field, which holds the command, and copies the values only once.
+func encodeFrame(envelope *wire.Envelope, field protowire.Number, request *wire.Request, command *wire.Command) []byte {
 	size := command.SizeVT()
 	whole := request.SizeVT() + protowire.SizeTag(commandField) + protowire.SizeBytes(size)
 	out := make([]byte, 0, envelope.SizeVT()+binary.MaxVarintLen64+whole)
 	out = appendMessage(out, envelope, envelope.SizeVT())
-	out = protowire.AppendVarint(protowire.AppendTag(out, requestField, protowire.BytesType), uint64(whole))
+	out = protowire.AppendVarint(protowire.AppendTag(out, field, protowire.BytesType), uint64(whole))
 	out = appendMessage(out, request, request.SizeVT())
 	out = protowire.AppendVarint(protowire.AppendTag(out, commandField, protowire.BytesType), uint64(size))
 	return appendMessage(out, command, size)

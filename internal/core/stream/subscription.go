@@ -50,6 +50,9 @@ func (c *Caller) Subscribe(cell group.ID, query []byte, push func(Response)) *Su
 func (c *Caller) Unsubscribe(u *Subscription) {
 	c.leave(u)
 	u.group.subscriptions = slices.DeleteFunc(u.group.subscriptions, func(other *Subscription) bool { return other == u })
+	if len(u.group.subscriptions) == 0 {
+		c.learnSurvivors(u.group, nil)
+	}
 }
 
 // Consumed gives back the credit of so many bytes of pushes.
@@ -155,6 +158,9 @@ func (c *Caller) settleAtNearest(u *Subscription) bool {
 // are needed for the first writes, so another that is as near should send the values.
 func (c *Caller) server(u *Subscription) *voter {
 	g := u.group
+	if own := c.ownSurvivor(u); own != nil {
+		return own
+	}
 	penalty := func(v *voter) int {
 		if v == u.left {
 			return 1
@@ -217,6 +223,7 @@ func (c *Caller) pushed(u *Subscription, site string, reply *wire.Reply) {
 		u.left = nil
 	case size == 0:
 		u.askedAt, u.settled = time.Time{}, true
+		c.learnSurvivors(u.group, reply.Survivors)
 	default:
 		u.query, u.received, u.unread = bytes.Clone(reply.Next), u.received+size, u.unread+size
 		u.askedAt, u.nudgedAt = time.Time{}, time.Time{}

@@ -108,11 +108,15 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 
 func (l *ledger) noteSent(envelope *wire.Envelope) {
 	l.w.counts.Consignments += len(envelope.Consignments)
+	l.w.counts.Supplied += len(envelope.Supplied)
 	if envelope.RecoveryElection != nil {
 		l.noteOffers(envelope.Runs)
 	}
 	for _, message := range envelope.Raft {
 		for _, entry := range message.Entries {
+			if entry.Abridged != nil {
+				l.w.counts.Abridged++
+			}
 			// A leader may send an entry before it writes it.
 			if entry.Type != int32(raftpb.EntryNormal) {
 				l.noteOffersIn(&raftpb.Entry{Type: raftpb.EntryType(entry.Type).Enum(), Data: entry.Data})

@@ -77,7 +77,11 @@ func pathOf(bulk bool) replica.Path {
 // ToReplica implements stream.Network.
 func (r *router) ToReplica(to string, bulk bool, envelope []byte) bool {
 	r.dial(to)
-	r.site.Send(to, pathOf(bulk), decode[wire.Envelope](envelope))
+	w, decoded := r.site.w, decode[wire.Envelope](envelope)
+	// A full queue or inbox may drop a copy without a word.
+	if decoded.FrameCopy == nil || w.quiet || !w.chance(0.2) {
+		r.site.Send(to, pathOf(bulk), decoded)
+	}
 	return true
 }
 
@@ -144,6 +148,16 @@ func (r *router) Connected(to string) bool {
 
 // Moved implements stream.Network. A simulated message arrives all at once.
 func (*router) Moved(string) int64 { return 0 }
+
+// Prepare implements stream.Network.
+func (r *router) Prepare(_ group.ID, sites []string) {
+	for _, site := range sites {
+		r.dial(site)
+	}
+}
+
+// Place implements stream.Surroundings.
+func (r *router) Place() int { return r.site.number }
 
 // Hub implements stream.Surroundings.
 func (r *router) Hub(id group.ID) string {

@@ -22,6 +22,7 @@ type Counts struct {
 	Elections, VoterChanges, Snapshots, Dismissals            int
 	Sessions, Grants, Writes, Reads, Expiries, Recalls, Moves int
 	TooOld, Edits, Consignments, DrainsMoved, GrantsOvertaken int
+	Abridged, Supplied                                        int
 	Simulated                                                 time.Duration
 	// MajoritiesLost counts the runs in which the healed sites stopped being a majority.
 	MajoritiesLost int
@@ -39,6 +40,7 @@ func (c *Counts) Add(other Counts) {
 		c.Sessions + other.Sessions, c.Grants + other.Grants, c.Writes + other.Writes, c.Reads + other.Reads,
 		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld, c.Edits + other.Edits,
 		c.Consignments + other.Consignments, c.DrainsMoved + other.DrainsMoved, c.GrantsOvertaken + other.GrantsOvertaken,
+		c.Abridged + other.Abridged, c.Supplied + other.Supplied,
 		c.Simulated + other.Simulated, c.MajoritiesLost + other.MajoritiesLost, c.Exposed + other.Exposed, max(c.SlowestGrant, other.SlowestGrant),
 	}
 }

@@ -53,12 +53,15 @@ func NewCaller(config Config) *Caller {
 	c := &Caller{config: config}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.core = stream.New(stream.Config{
-		Site: config.Site, Network: ports{c}, Map: config.Table, Surroundings: ports{c},
+		Site: config.Site, Network: ports{c}, Map: config.Table, Surroundings: ports{c}, LeastCopyWeight: leastCopyWeight,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), PushBytes: int(budget.Bytes(budget.ClientWrites) / 8),
 	})
 	c.alarm.Ring = func() { c.with(c.wake) }
 	config.Network.Handle(transport.KindReply, func(from string, payload []byte) {
 		if reply := new(wire.Reply); reply.UnmarshalVTUnsafe(payload) == nil {
+			if stream.AnnouncesFailover(reply) {
+				budget.PutOffCollection()
+			}
 			c.with(func() { c.core.Receive(from, reply) })
 		}
 	})

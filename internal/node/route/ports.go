@@ -3,10 +3,12 @@ package route
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
@@ -15,6 +17,8 @@ import (
 const (
 	// proxySites is how many sites of a region serve as proxies.
 	proxySites = 6
+	// leastCopyWeight is that of about eight writes.
+	leastCopyWeight = 16 << 10
 	// resolveTimeout is how long the directory is waited for.
 	resolveTimeout = 5 * time.Second
 )
@@ -41,6 +45,15 @@ func (p ports) Connected(site string) bool { return p.config.Network.Connected(s
 
 func (p ports) Moved(site string) int64 { return p.config.Network.Moved(site) }
 
+func (p ports) Prepare(id group.ID, sites []string) {
+	p.config.Network.Keep(id.String(), transport.LaneRequest, sites)
+	for _, site := range sites {
+		if p.RoundTrip(site) > 0 {
+			p.config.Network.Warm(site, transport.LaneRequest, stream.PreparedBytes)
+		}
+	}
+}
+
 func (p ports) RegionOf(site string) string { return p.config.Topology().RegionOf(site) }
 
 func (p ports) RoundTrip(site string) time.Duration {
@@ -57,6 +70,12 @@ func (p ports) Neighbours() (sites []string) {
 		sites = append(sites, site.Name)
 	}
 	return sites
+}
+
+func (p ports) Place() int {
+	fleet := p.config.Topology()
+	region, _ := fleet.Region(fleet.RegionOf(p.config.Site))
+	return max(slices.IndexFunc(region.Sites, func(site topology.Site) bool { return site.Name == p.config.Site }), 0)
 }
 
 // Hub is one of the neighbours. In a small region they would save few connections.

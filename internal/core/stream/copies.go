@@ -1,0 +1,97 @@
+package stream
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// When a region is lost, each heir sends its first writes to all the surviving voters, and the new leader only orders
+// them. Sixty heirs then send 0.7 MB each, where two voters would have sent 14 MB each. Only speed depends on a copy.
+
+// PreparedBytes is what a prepared connection to a distant site carries in its first round trip.
+const PreparedBytes = 384 << 10
+
+// headerRoom is as long as an entry's header can be. It is only read.
+var headerRoom [64]byte
+
+// learnSurvivors has connections ready for a group's failover, so that none is made during it.
+func (c *Caller) learnSurvivors(g *groupState, sites []string) {
+	switch {
+	case len(g.survivors) > 0:
+	case len(sites) > 0:
+		// Any other change moves no subscription, or two replicas that disagree would pass it to and fro.
+		c.reconsider(g, -1)
+	default:
+		return
+	}
+	g.survivors = nil
+	for _, site := range sites {
+		g.survivors = append(g.survivors, strings.Clone(site))
+	}
+	c.Network.Prepare(g.id, g.survivors)
+}
+
+// ownSurvivor is the near survivor from which this site should get its values, or nil. A leader that sends no
+// first writes has room on its link for a share of them. To lack a leader for an election does not make one unfit for that.
+func (c *Caller) ownSurvivor(u *Subscription) *voter {
+	g := u.group
+	c.refreshVoters(g)
+	var near []*voter
+	for _, site := range g.survivors {
+		if v := g.voter(site); v != nil && v.region == c.Surroundings.RegionOf(c.Site) {
+			near = append(near, v)
+		}
+	}
+	if len(near) == 0 {
+		return nil
+	}
+	// A cell's heirs are every nth site of their region. Multiples of the golden ratio spread those evenly.
+	_, share := math.Modf(float64(c.Surroundings.Place()) * math.Phi)
+	v := near[int(share*float64(len(near)))]
+	stays := v == u.voter && !v.silent(c.now) && slices.Contains(g.survivors, g.leader)
+	if v == u.left || v.via != "" || !stays && !v.usable(c.now) {
+		return nil
+	}
+	return v
+}
+
+// copiedTo lists the followers that should get a copy of a frame.
+func (c *Caller) copiedTo(g *groupState, f *frame) (sites []string) {
+	s := &g.stream
+	failedOver := s.via == "" && slices.Contains(g.survivors, s.to.site)
+	if !failedOver || f.weight < c.LeastCopyWeight || !slices.ContainsFunc(f.operations, func(op *Operation) bool { return op.class == first }) {
+		return nil
+	}
+	if c.now.Sub(g.copiedSince) > busyWithin {
+		g.copiedSince, g.copiedBytes = c.now, 0
+	}
+	g.copiedBytes += f.weight - len(f.operations)*limits.OperationWeight
+	for _, site := range g.survivors {
+		if site != s.to.site && c.Network.Connected(site) && c.windowAllows(g, site) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// windowAllows reports whether copies would still leave for a site at once. One of three heirs has megabytes,
+// for which the leader's connection is the warmer.
+func (c *Caller) windowAllows(g *groupState, site string) bool {
+	roundTrip := c.Surroundings.RoundTrip(site)
+	return roundTrip == 0 || g.copiedBytes <= PreparedBytes*(1+2*int(c.now.Sub(g.copiedSince)/roundTrip))
+}
+
+// sendCopies follows a frame that has left, so no two commands are ever copied under one sequence number.
+func (c *Caller) sendCopies(g *groupState, frame *wire.Request, command *wire.Command) {
+	if len(frame.CopiedTo) == 0 {
+		return
+	}
+	encoded := encodeFrame(&wire.Envelope{Group: uint64(g.id)}, copyField, frame, command)
+	for _, site := range frame.CopiedTo {
+		c.Network.ToReplica(site, false, encoded)
+	}
+}

@@ -1,0 +1,40 @@
+package budget
+
+import (
+	"context"
+	"runtime/debug"
+	"time"
+)
+
+// For putOffFor the heap may grow putOffFactor times as much as usual between collections. The limit of LimitHeap still holds.
+const (
+	putOffFor    = 3 * time.Second
+	putOffFactor = 4
+)
+
+var failoverNear = make(chan struct{})
+
+// PutOffCollection says that a failover is near. Nearly all that its burst allocates stays in use, so a collection
+// during it would take a sixth of a voter's time and free little. It never blocks.
+func PutOffCollection() {
+	select {
+	case failoverNear <- struct{}{}:
+	default:
+	}
+}
+
+// GovernCollection heeds PutOffCollection until ctx ends, for at most half of the time. A node calls it once.
+func GovernCollection(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-failoverNear:
+		}
+		usual := debug.SetGCPercent(-1)
+		debug.SetGCPercent(usual * putOffFactor)
+		time.Sleep(putOffFor)
+		debug.SetGCPercent(usual)
+		time.Sleep(putOffFor)
+	}
+}
