@@ -41,3 +41,42 @@ it was seated, and turned down the frames that this brought: one node's next try
 
 Before, the stall at p99 less the 5 s without power was 5.9 and 6.6 s with twelve cells. With three cells it was 3.8 s before and 3.7 after, so that pair shows no gain.
 With twelve it was 5.2 s afterwards. Most of the wait is therefore still there.
+
+## A second look
+
+We traced every message again. Then the builds before and after ran in turn on 32 quiet cores, three times, with the drills side by side. Each change below bears on one row, but for the vote, which also helps a region's failover.
+
+| Drill | Before | After | Floor |
+|---|---|---|---|
+| `site-dies`: others' stall at p99, s | 0.33, 0.37, 0.42 | 0.31, 0.25, 0.32 | |
+| Its longest | 0.68, 0.76, 0.77 | 0.50, 0.49, 0.59 | 0.42, for a write made at the death |
+| Its longest write gap | 1.85, 1.85, 1.79 | 1.85, 1.92, 1.89 | 1.58 to 1.78, by the phase |
+| `power-cut`, twelve cells: stall at p99 less the 5 s | 3.3, 3.4, 2.3 | 2.5, 2.4, 1.8 | About 1.5 |
+| The longest handoff, with a region's loss and return | 4.71, 4.55, 4.58 | 2.21, 2.19, **4.65** | A failover's gap, and the time before the fault |
+| `handoff`, with no fault: p99; the longest | 0.87 to 0.88; 0.89 to 1.06 | 0.83 to 0.87; 0.89 to 1.01 | |
+
+### Handoffs
+
+We had taken the tail for one cause, and guessed at TCP's timers after the heal. Connections were back in 0.4 s. There were four kinds, and none occurs without a fault:
+
+| The handoff goes to a controller that | Took | Cause, and change |
+|---|---|---|
+| Has just returned | Up to 5.3 s | It waited for its grant at a replica that had returned with it. That had kept up with its neighbour in the dark, and so passed for current for 3 s more. A replica that was cut off is now behind until it has caught up |
+| Is dark, and returns before the owner's node gives up | Up to 3.1 s | The wait began only after the early invitation's. It now counts from when the owner stopped |
+| Goes dark just afterwards | Up to 2.4 s | That is a failover |
+| Goes dark within about half a second of joining the cell | 4.7 s | It has a first trial of 4 s, which no sponsor can cut short. A shorter trial would evict healthy heirs whose first touch waits for a handshake |
+
+### A leader's death
+
+The election ended at 0.34 s, the winner's probe was answered at 0.42, and the waiting writes committed at 0.51. A vote now says where the voter's log ends, and stands for that answer.
+The heartbeat beside the vote says so too, but may be from before a write that replaces the log's end; the vote is synced behind that. Nothing is sent twice, which had spoilt the first attempt.
+What remains is the 0.22 s in which a leader that refuses connections may still be heard, the vote and the commit.
+
+The dead site's own records wait for the TTL of 1.7 s from the last renewal, and then for one write. They did not gain, and miss 1.8 s unless the fault falls late in a renewal's period.
+
+### A power cut
+
+Fifteen nodes took 2.2 s: 0.75 to start and open their replicas, 0.55 for the recovery election, 0.1 for the seats, and 0.8 for five seconds' writes to cross cold connections.
+A candidate no longer waits a tick for voters with proof when none has any, and pads its connections as it stands. We did not time the two apart.
+
+The 5 s of the earlier runs were the test's: 60 nodes on three cores took 11 s, with a flat profile. Handshakes had a fifth, and opening and replaying the logs another.

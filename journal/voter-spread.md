@@ -37,3 +37,43 @@ network where no survivor is slow. So the choice rests on what else can fail:
 
 Sites die more often than regions, so 2-2-1 is the default. We did not measure 1-2-2 with packet loss or
 with one slow survivor, where its spare voter should help.
+
+## Again, for a second fault
+
+A cell that has lost two voters with a region [stops if a third reboots](bug-reboot-after-region-loss.md) in the next 3 s. We ran the same drill with permits, five spreads side by side on 32 quiet cores, three times.
+The first round's host was busy. The calm's latencies are left out: the write beat was still wide from the set-up.
+
+| Spread | Write gap p99, s | Of five regions, those whose loss leaves no voter to spare |
+|---|---|---|
+| **2-2-1** | 2.42, 1.98, 2.09 | Its own, and its successor |
+| 1-2-2 | 2.64, 2.11, 1.99 | Two others |
+| 1-2-1-1 | 2.82, 2.10, 2.09 | One other |
+| 2-1-1-1 | 2.45, 2.18, 2.03 | Its own |
+| 1-1-1-1-1 | 3.25, 2.05, 2.05 | None |
+
+1-2-2 would pass the case that shows the bug, which darkens the cell's own region. But it only moves the stall to the cells of healthy owners, and as many of them. And it pays at the commoner fault.
+In `site-dies`, with three regions of 20 sites, other records stalled for 0.45, 0.45 and 0.60 s at p99, against 0.31, 0.25 and 0.32, and for up to 1.0 s against 0.6. The dead site's own records moved 0.15 s sooner.
+
+1-1-1-1-1 no longer costs much of the gap, but needs five regions, and still costs [every write](placement.md) 45 to 65% on a measured map.
+
+## Six voters
+
+Over three regions, any five voters leave some region with two. What helps is an even number: with six, a write is on four, so three proofs meet every majority. After a region's loss and a reboot three have proof,
+and the rebooted one catches up and is the fourth. That is the rule by which [four voters](second-failure.md) already recover, so the replica needed no change, and nothing is assumed of the rebooted disk.
+A write still waits for the nearest region only, though for both voters there.
+
+In the simulator each region went dark in turn, and each other voter rebooted 0.5 s later, with its disk and with an old one:
+
+| Spread | Stalled |
+|---|---|
+| 2-2-1 | 12 of 20 |
+| 1-2-2 | 12 of 20 |
+| 2-2-2 | 0 of 24 |
+
+On real processes the unchanged case passed with six, in 9.3 s. One pair of drills of 15 sites, at the same moment on crowded cores, gave six voters 5% more processor time and memory, 18% more datagrams, and a gap of 2.12 s against 2.05.
+
+`voter_spread: 2-2-2` now founds such a cluster. **It is not the default.** The burst must reach three followers and not two, where links already limit it; a split into halves stops both; existing clusters
+could follow only by a restore; and it has not run on a large fleet.
+
+We also let six voters drop a silent one, as five do, so that they would outlive a death next. The simulator's check that a write is on a majority failed at once, and rightly: five commit with three, and
+[a quorum's size must never change](fixed-quorum-size.md). Of 500 random seeds with six voters one failed, by [a bug that five have too](bug-copy-from-rebooted-winner.md).

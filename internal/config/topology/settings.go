@@ -23,6 +23,11 @@ const (
 	votersPerRegion = 2
 )
 
+// SixVoters is the one spread that has a sixth voter. With it a group outlives the loss of any region and a reboot at the same
+// moment. It is not the default, since each write and each failover's burst goes to one more replica, and a split into halves
+// stops both. Found a cluster with it where such reboots are likely and marks cannot be durable. See journal/voter-spread.md.
+const SixVoters = "2-2-2"
+
 // Settings are the fleet-wide choices about placement and speed.
 type Settings struct {
 	// SitesPerCell is how many sites' homes one cell stores. Zero leaves it to the size of the region.
@@ -51,7 +56,7 @@ func (s Settings) Cells(sites int) int {
 	return max(1, min(cellsOf(sites, leastCellSites), leastCells), cellsOf(sites, defaultSitesPerCell))
 }
 
-// Spread is VoterSpread as numbers, or nil if it is not five voters with at most two in a region.
+// Spread is VoterSpread as numbers, or nil if it is neither five voters with at most two in a region nor [SixVoters].
 func (s Settings) Spread() []int {
 	var spread []int
 	total := 0
@@ -63,7 +68,7 @@ func (s Settings) Spread() []int {
 		spread = append(spread, count)
 		total += count
 	}
-	if total != voters {
+	if total != voters && s.VoterSpread != SixVoters {
 		return nil
 	}
 	return spread
@@ -74,8 +79,8 @@ func (s Settings) validate(longestRoundTrip time.Duration) error {
 		return fmt.Errorf("sites_per_cell is %d: it must be at least 1, or 0 for the default", s.SitesPerCell)
 	}
 	if s.Spread() == nil {
-		return fmt.Errorf("voter_spread is %q: it must add up to %d voters with at most %d in a region, such as %s",
-			s.VoterSpread, voters, votersPerRegion, defaultVoterSpread)
+		return fmt.Errorf("voter_spread is %q: it must add up to %d voters with at most %d in a region, such as %s, or be %s",
+			s.VoterSpread, voters, votersPerRegion, defaultVoterSpread, SixVoters)
 	}
 	if s.TTL > limits.MaximumTTL || s.TTL%time.Millisecond != 0 {
 		return fmt.Errorf("ttl is %v: it must be whole milliseconds, up to %v", s.TTL, limits.MaximumTTL)

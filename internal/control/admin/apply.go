@@ -100,7 +100,7 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 	if !atlas.Complete() {
 		return a, failf(route.ErrRefused, "this site does not have every region's map yet")
 	}
-	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive), checkGrowth(atlas, file)); err != nil {
+	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive), checkGrowth(atlas, file), checkSpread(atlas, file)); err != nil {
 		return a, err
 	}
 	if settings := directory.SettingsEntry(file.Settings); !proto.Equal(settings, atlas.Root().Settings) {
@@ -309,6 +309,16 @@ func (a *application) validate() error {
 	addsRegion := len(result.Regions()) > len(a.atlas.Regions())
 	if addsRegion && len(started.Regions) >= enoughRegions && !placement.NewPlanner(started, a.atlas.Voters()).OutlivesRegions() {
 		return failf(route.ErrInvalid, "one region would keep most of the %d voters of each group, and records would not survive its loss: list one more site outside the largest region", a.atlas.Voters())
+	}
+	return nil
+}
+
+// checkSpread refuses a change that speaks of another number of voters.
+func checkSpread(atlas directory.Atlas, file *topology.Topology) error {
+	spread := file.Settings.VoterSpread
+	changes := spread != atlas.Root().GetSettings().GetVoterSpread()
+	if changes && (spread == topology.SixVoters) != (atlas.Voters() == 6) {
+		return failf(route.ErrRefused, "voter_spread %s does not suit a cluster of %d voters, and %s", spread, atlas.Voters(), placement.Resizing)
 	}
 	return nil
 }

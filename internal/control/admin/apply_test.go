@@ -157,3 +157,16 @@ func TestARevivedRegionBringsBackNoSiteThatWasRetiredByItself(t *testing.T) {
 	require.NoError(t, checkRetired(atlas, allAnswer(), []string{"r2", "r2-s2"}))
 	require.NoError(t, checkRetired(atlas, fleetOf(0, 3, 3, 2), []string{"r2"}))
 }
+
+func TestNoFileChangesTheNumberOfVoters(t *testing.T) {
+	five, six := fleetOf(0, 3, 3, 3), fleetOf(0, 3, 3, 3)
+	six.Settings.VoterSpread = topology.SixVoters
+	for _, founded := range []*topology.Topology{five, six} {
+		for _, file := range []*topology.Topology{five, six} {
+			atlas, _ := directory.Atlas{}.With(directory.Founding(founded)...)
+			if _, err := planApply(atlas, file, allAnswer); (err == nil) != (file == founded) {
+				t.Errorf("from %s to %s: %v", founded.Settings.VoterSpread, file.Settings.VoterSpread, err)
+			}
+		}
+	}
+}

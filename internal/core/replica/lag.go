@@ -17,6 +17,8 @@ type lag struct {
 	since  time.Duration
 	// keepsUp is false until the replica has shown it.
 	keepsUp bool
+	// cutOff says that the replica was, when it last looked.
+	cutOff bool
 }
 
 func (r *Replica) noteLag() {
@@ -33,8 +35,12 @@ func (r *Replica) noteLag() {
 	case r.applied < min(l.target, known):
 		l.keepsUp = l.keepsUp && timely
 	default:
-		*l = lag{known, r.now, r.applied >= known || timely && (l.keepsUp || l.target > 0)}
+		// To keep up with peers that were cut off too shows nothing. A replica that is back after 8 s, and hears of 500
+		// entries that it lacks, is behind at once: its subscribers' grants would wait for all of those.
+		hasShownIt := timely && !l.cutOff && (l.keepsUp || l.target > 0)
+		*l = lag{target: known, since: r.now, keepsUp: r.applied >= known || hasShownIt}
 	}
+	l.cutOff = r.cutOff()
 }
 
 // behind reports whether the replica lacks what its peers had applied a few seconds ago.

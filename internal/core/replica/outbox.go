@@ -76,6 +76,7 @@ func (r *Replica) enqueue(message *raftpb.Message) {
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		if !message.GetReject() {
 			r.support(p, message)
+			r.quoteLog(message)
 		}
 		fallthrough
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:

@@ -6,8 +6,38 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// probeAgain sends a new leader's own proposals behind its first append. Raft would wait a round trip
-// to learn whether the followers' logs match, which they nearly always do, and an expiry is ready at once.
+// logEnd names the last entry of a log.
+type logEnd struct{ term, index uint64 }
+
+func (r *Replica) logEnd() logEnd {
+	term, index := r.log.last()
+	return logEnd{term, index}
+}
+
+// quoteLog has a vote say where the voter's log ends. The vote is synced behind all earlier entries, and bars any more from earlier leaders.
+func (r *Replica) quoteLog(vote *raftpb.Message) {
+	end := r.logEnd()
+	vote.LogTerm = &end.term
+	vote.Index = &end.index
+}
+
+// skipProbes takes a vote for the answer to a new leader's probe, if the voter's log ended where the leader's did. Raft would
+// wait a round trip to learn that before it sent any write. The answer commits nothing, since its entry is of an earlier term.
+func (r *Replica) skipProbes() {
+	if r.role != raft.StateLeader || r.appliedTerm == r.identity.Term {
+		return
+	}
+	for _, p := range r.peers {
+		vote := p.vote
+		p.vote = nil
+		if vote.GetTerm() == r.identity.Term && r.steering.wonWith == (logEnd{vote.GetLogTerm(), vote.GetIndex()}) {
+			r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: vote.From, To: vote.To, Term: vote.Term, Index: vote.Index})
+		}
+	}
+}
+
+// probeAgain sends a new leader's own proposals behind its first append, to the followers that are still probed. Their
+// votes may be on the way, and an expiry is ready at once.
 //
 // The answer to a heartbeat makes Raft repeat its probe with all that the log has by now. Without a
 // context it confirms no read, and leadership is judged by our own heartbeats, so a made-up one does no more.

@@ -247,7 +247,12 @@ func (r *Replica) unpark(topic string, answered func(*parkedQuery) bool) {
 // leaving reports whether those who wait here for news should go elsewhere: the replica is leaving
 // its group, is behind it, or is cut off from it.
 func (r *Replica) leaving() bool {
-	return r.resigned || !r.seated() || r.stalled() || r.behind() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter+r.ownDelay()
+	return r.resigned || !r.seated() || r.stalled() || r.behind() || r.cutOff()
+}
+
+// cutOff reports whether the replica has had no leader and no majority for longer than an election takes.
+func (r *Replica) cutOff() bool {
+	return !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter+r.ownDelay()
 }
 
 func (r *Replica) expireQueries() {

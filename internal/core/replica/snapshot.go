@@ -53,6 +53,15 @@ type fetch struct {
 	writing, staged, installing bool
 	// early is the next chunk, if it came before the last was written.
 	early *wire.SnapshotChunk
+	// orphaned says that the source has started again, and so no longer has the view.
+	orphaned bool
+}
+
+// loseSource has a copy from a site given up at the next tick. While it seems to go on, it holds off recovery elections and other leaders' copies.
+func (s *snapshots) loseSource(site string) {
+	if s.fetch != nil && s.fetch.site == site {
+		s.fetch.orphaned = true
+	}
 }
 
 func (s *snapshots) founding() bool { return s.fetch != nil && s.fetch.site == "" }
@@ -257,7 +266,9 @@ func (r *Replica) finishInstall() {
 func (r *Replica) tickSnapshots() {
 	r.closeViews(r.now - snapshotPatience)
 	if f := r.snapshots.fetch; f != nil && !f.writing && !f.staged {
-		if s := &r.snapshots; r.now-f.heardAt > snapshotPatience+2*s.slowness {
+		if s := &r.snapshots; f.orphaned {
+			r.abandonFetch()
+		} else if r.now-f.heardAt > snapshotPatience+2*s.slowness {
 			// The source may be gone, or the link too slow for even one chunk.
 			if source := r.peer(f.site); source != nil && r.hears(source) && source.heartbeat.Leading {
 				s.slowness = min(s.slowness+chunkRetry, slowestChunk)

@@ -16,7 +16,6 @@ import (
 const (
 	repairTimeout = 3 * time.Minute
 	repairPoll    = time.Second
-	fullStrength  = 5
 )
 
 // administer makes one call to the admin API of the last site, which no scenario harms.
@@ -54,7 +53,7 @@ func (o outage) awaitRepair(dead sites) {
 				return errors.Join(errors.New("no status"), err)
 			}
 			for _, group := range status.Groups {
-				if weakened(group) || slices.ContainsFunc(group.Voters, isDead) {
+				if weakened(group, len(o.cells[0].Voters)) || slices.ContainsFunc(group.Voters, isDead) {
 					return fmt.Errorf("%v", group)
 				}
 			}
@@ -71,8 +70,8 @@ func (o outage) awaitRepair(dead sites) {
 	}
 }
 
-func weakened(group *kestrelv1.GroupStatus) bool {
-	return group.Leader == "" || len(group.Voters) != fullStrength || len(group.Absent) > 0
+func weakened(group *kestrelv1.GroupStatus, voters int) bool {
+	return group.Leader == "" || len(group.Voters) != voters || len(group.Absent) > 0
 }
 
 func (d *Drill) moveHome(home, to string) error {

@@ -128,7 +128,7 @@ func (l *layout) quorumRoundTrip(group placement.Group, region, lost string) tim
 		}
 	}
 	slices.Sort(trips)
-	return trips[min(majority, len(trips))-1]
+	return trips[min(len(group.Voters)/2, len(trips)-1)]
 }
 
 // quorumRoundTrips is the least that a write in each site's home can take.

@@ -109,7 +109,7 @@ func (s Shape) Validate() error {
 	case s.Settings.SitesPerCell < 0:
 		return errors.New("a cell needs at least one site")
 	case s.Settings.Spread() == nil:
-		return fmt.Errorf("the voter spread %q is not five voters with at most two in a region", s.Settings.VoterSpread)
+		return fmt.Errorf("the voter spread %q is not five voters with at most two in a region, or 2-2-2", s.Settings.VoterSpread)
 	}
 	return nil
 }

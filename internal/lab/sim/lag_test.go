@@ -81,3 +81,22 @@ func TestAVoterThatCanSaveNoCheckpointNeitherLeadsNorCounts(t *testing.T) {
 		})
 	}
 }
+
+// C2 would wait for its grant at C1, the only voter of its region, whose heartbeats are back before its entries.
+func TestAGrantToAReturningRegionDoesNotWaitForItsReplica(t *testing.T) {
+	for seed := range uint64(8) {
+		scriptIn(t, plainShape(), seed, func(s scene) {
+			owner, h := s.owner("A2", 0)
+			heal := s.network.split(s.at("C1", "C2"), s.sites)
+			s.write(owner, h)
+			s.runFor(8 * time.Second)
+			heal()
+			s.clog(s.byName["C1"], 2500*time.Millisecond)
+			s.await(time.Second, "C1 to hear its leader", func() bool { return s.status("C1").Leader != "" })
+			require.True(t, s.status("C1").Lagging)
+			waiter := s.waiter("C2")
+			owner.release(h, &wire.Release{})
+			s.await(1500*time.Millisecond, "the grant", func() bool { return waiter.holds(key) })
+		})
+	}
+}

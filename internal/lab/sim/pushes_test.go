@@ -38,8 +38,8 @@ func TestWritesResumeWithinAFewRoundTripsOfTheirLeadersCrash(t *testing.T) {
 				farthest = max(farthest, roundTrip)
 				other.after(roundTrip*3/2+10*time.Millisecond, func() { other.isRefusedBy(leader) })
 			}
-			// The word of the crash, the vote, the winner's first entry and the write's own.
-			s.awaitMoment((2+1+1+1)*farthest+100*time.Millisecond, "the write", func() bool { return op.result != nil })
+			// The word of the crash, the vote, and the write, which follows the winner's first entry at once.
+			s.awaitMoment((2+1+1)*farthest+100*time.Millisecond, "the write", func() bool { return op.result != nil })
 		})
 	}
 }

@@ -245,3 +245,63 @@ func TestACellThatHasDroppedAVoterOutlivesTwoLostDisks(t *testing.T) {
 		require.True(t, s.writesWithin(15*time.Second, owner, h))
 	})
 }
+
+// The known issue, for every spread of five voters over three regions, and the sixth voter that would end it. See journal/voter-spread.md.
+func TestOnlySixVotersOutliveAnyRegionAndARebootAtOnce(t *testing.T) {
+	for stalledByRegion, voters := range map[[3]int][]string{
+		{3, 3, 0}: {"A1", "A2", "B1", "B2", "C1"},
+		{0, 3, 3}: {"A1", "B1", "B2", "C1", "C2"},
+		{0, 0, 0}: {"A1", "A2", "B1", "B2", "C1", "C2"},
+	} {
+		for _, old := range []bool{false, true} {
+			var stalled [3]int
+			for region := range stalled {
+				for _, victim := range voters {
+					if victim[0] != "ABC"[region] && !outlivesReboot(t, voters, region, victim, old) {
+						stalled[region]++
+					}
+				}
+			}
+			require.Equal(t, stalledByRegion, stalled, "%v, with an old disk: %v", voters, old)
+		}
+	}
+}
+
+// outlivesReboot darkens a region, and reboots a voter of another half a second later.
+func outlivesReboot(t *testing.T, voters []string, region int, victim string, old bool) (writes bool) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.operator.desire(0, voters)
+		s.await(30*time.Second, "the spread", func() bool {
+			return len(s.cell.halves()) == 1 && len(s.cell.voters()) == len(voters) &&
+				!slices.ContainsFunc(s.cell.voters(), func(voter *site) bool { return !slices.Contains(voters, voter.name) })
+		})
+		s.runFor(2 * time.Second)
+		site := s.byName[victim]
+		site.takeBackup()
+		owner, h := s.owner([]string{"A2", "B2", "C2"}[3-region-site.region], 0)
+		s.write(owner, h)
+		s.network.split(s.region(region), s.sites)
+		s.runFor(500 * time.Millisecond)
+		site.reboot()
+		if old {
+			site.damageDisk(rolledBack)
+		}
+		s.runFor(time.Second)
+		site.start()
+		writes = s.writesWithin(12*time.Second, owner, h)
+	})
+	return writes
+}
+
+func TestSixVotersAtRandom(t *testing.T) {
+	eachSeed(*firstSeed, (*seedCount+3)/4, func(seed uint64) bool {
+		w := newWorld(seed, story(t))
+		w.shape = w.drawShape()
+		w.voters = 6
+		w.resizes = false
+		if err := w.playAtRandom(w.found).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		return true
+	})
+}

@@ -112,3 +112,18 @@ func TestReplicaWithAStalledFetchServesSnapshots(t *testing.T) {
 		require.Equal(t, wire.Reply_OK, reply.Outcome)
 	})
 }
+
+func TestACopyFromARebootedWinnerHoldsOffNoRecoveryElection(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		s.lagBehind(s.byName["B1"])
+		s.byName["C1"].crash()
+		s.byName["C1"].damageDisk(wiped)
+		s.powerCut(s.at("A1", "B1", "C1")...)
+		s.await(10*time.Second, "the copy", func() bool { return s.staged("B1") > 0 })
+		floor := s.identity("B1").Floor
+		s.byName["A1"].reboot()
+		s.byName["A1"].start()
+		s.await(1500*time.Millisecond, "the next recovery election", func() bool { return s.identity("B1").Floor > floor })
+		s.healAll()
+	})
+}

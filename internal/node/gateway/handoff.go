@@ -57,6 +57,7 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		return first, nil
 	}
 	// The owner has stopped writing, so the controller is invited before the cell says that it must be.
+	stoppedAt := time.Now()
 	early, report := g.inviteEarly(request.To, home, request.Key), first.Done
 	first.Done = func(cell group.ID, result *wire.Result, err error) {
 		if err != nil || result.Code != wire.Code_NO_TARGET {
@@ -68,7 +69,7 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 			defer early.close()
 			attach := early.awaitAttach()
 			if attach == nil {
-				attach = g.invite(request.To, home, request.Key, deadline, true).GetAttach()
+				attach = g.invite(request.To, home, request.Key, deadline, stoppedAt).GetAttach()
 			}
 			// The second try goes out even if nobody accepted: in a retry it finds the receipt of
 			// a second try that has already applied.
@@ -104,7 +105,7 @@ func (g *Server) PrepareHandoff(ctx context.Context, request *kestrelv1.PrepareH
 	}
 	ctx, cancel := bound(ctx)
 	defer cancel()
-	if deadline, _ := ctx.Deadline(); g.invite(request.To, home, request.Key, deadline, false) == nil {
+	if deadline, _ := ctx.Deadline(); g.invite(request.To, home, request.Key, deadline, time.Time{}) == nil {
 		return nil, failf(kestrelv1.Failure_REFUSED, "no running controller named %q has reached the cell of %q", request.To, request.Key)
 	}
 	return &kestrelv1.PrepareHandoffResponse{}, nil

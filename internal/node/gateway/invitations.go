@@ -111,14 +111,16 @@ func (g *Server) whereabouts(controller, home string) []string {
 }
 
 // invite asks nodes to attach a controller to a key's cell, and returns the answer that it is attached, or nil.
-// For a handoff, the operation that will attach it is answer enough.
-func (g *Server) invite(controller, home, key string, deadline time.Time, handoff bool) *wire.InvitationAnswer {
+// For a handoff, the operation that will attach it is answer enough, and the time since its owner stopped counts. That is zero for a preparation.
+func (g *Server) invite(controller, home, key string, deadline, stoppedAt time.Time) *wire.InvitationAnswer {
 	sites, patience := g.whereabouts(controller, home), preparePatience
+	handoff := !stoppedAt.IsZero()
 	if handoff {
-		patience = handoffPatience
+		farthest := time.Duration(0)
 		for _, site := range sites {
-			patience = max(patience, handoffPatience+3*g.roundTripTo(site))
+			farthest = max(farthest, g.roundTripTo(site))
 		}
+		patience = max(handoffPatience-time.Since(stoppedAt), handoffPatience/2) + 3*farthest
 	}
 	i := g.newInvitation(controller, home, key, 2*len(sites)*invitationTries)
 	defer i.close()

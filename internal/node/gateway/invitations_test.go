@@ -36,7 +36,7 @@ func TestAHandoffSoonGivesUpOnASiteThatDoesNotAnswer(t *testing.T) {
 		defer caller.Close()
 		g := &Server{config: Config{Site: "r0-s0", Network: network, Topology: fleet, Caller: caller}, invitations: map[uint64]chan *wire.InvitationAnswer{}}
 		began := time.Now()
-		require.Nil(t, g.invite("next@r2-s0", "home", "home/key", began.Add(time.Minute), true))
+		require.Nil(t, g.invite("next@r2-s0", "home", "home/key", began.Add(time.Minute), began))
 		require.Less(t, time.Since(began), 2*time.Second)
 	})
 }
