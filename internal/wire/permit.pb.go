@@ -332,7 +332,9 @@ type Withdrawal struct {
 	// Nothing is withdrawn yet. The sessions have been silent for so long that they should inherit nothing, for left_us.
 	Warning bool `protobuf:"varint,4,opt,name=warning,proto3" json:"warning,omitempty"`
 	// With a warning: they are heard, and say that their writes are blocked.
-	Blocked       bool `protobuf:"varint,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked bool `protobuf:"varint,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// The sessions have been heard again, so what was said of these supports should end none of them.
+	Retracted     bool `protobuf:"varint,150,opt,name=retracted,proto3" json:"retracted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *Withdrawal) GetWarning() bool {
 func (x *Withdrawal) GetBlocked() bool {
 	if x != nil {
 		return x.Blocked
+	}
+	return false
+}
+
+func (x *Withdrawal) GetRetracted() bool {
+	if x != nil {
+		return x.Retracted
 	}
 	return false
 }
@@ -673,14 +682,15 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\apadding\x18\f \x01(\fR\apadding\x12\x1f\n" +
 	"\n" +
 	"unanswered\x18\x8c\x01 \x01(\bR\n" +
-	"unanswered\"\x91\x01\n" +
+	"unanswered\"\xb0\x01\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1a\n" +
 	"\bsupports\x18\x02 \x03(\x06R\bsupports\x12\x17\n" +
 	"\aleft_us\x18\x03 \x03(\rR\x06leftUs\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\bR\awarning\x12\x18\n" +
-	"\ablocked\x18\x05 \x01(\bR\ablocked\"H\n" +
+	"\ablocked\x18\x05 \x01(\bR\ablocked\x12\x1d\n" +
+	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\"H\n" +
 	"\x0eRenewalMessage\x126\n" +
 	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\"\xc3\x01\n" +
 	"\fConfirmation\x12\x18\n" +

@@ -10,7 +10,8 @@
 //  2. Support. Every 200 ms a node sends the session's renewals to three sponsors, one in each of the cell's
 //     regions. Each answers under a random number, its support, though the third only as needed.
 //     After a TTL of silence it withdraws that number for
-//     good, and tells the cell's voters. A permit names three supports, and then replaces its node's earlier ones.
+//     good, and tells the cell's voters. It tells them to ignore that while it hears the session again.
+//     A permit names three supports, and then replaces its node's earlier ones.
 //     Once they falter, the node asks for one that names none, before they are withdrawn.
 //  3. One believer. A renewal is confirmed if its TTL ends within a permit, and two of that permit's supports
 //     have answered it, if it names any. A cell ends a session when every permit has run out or lost two supports.

@@ -365,6 +365,10 @@ func (r *Register) Hear(withdrawal *wire.Withdrawal) {
 	if len(withdrawal.Supports) != count || len(withdrawal.LeftUs) != count {
 		return
 	}
+	if withdrawal.Retracted {
+		r.forget(withdrawal)
+		return
+	}
 	for i, session := range withdrawal.Sessions {
 		e := r.entries[lease.SessionID(session)]
 		// If the backbone was down, everyone was silent, and an heir would have done no better.
