@@ -66,6 +66,9 @@ We had taken the tail for one cause, and guessed at TCP's timers after the heal.
 | Goes dark just afterwards | Up to 2.4 s | That is a failover |
 | Goes dark within about half a second of joining the cell | 4.7 s | It has a first trial of 4 s, which no sponsor can cut short. A shorter trial would evict healthy heirs whose first touch waits for a handshake |
 
+The last kind is probably the 4.65 s above. Since those runs, a first permit names the supports that the session has for other cells. In the simulator, of 30 deaths in the first half second, 10 were then missed late, where 23 had been.
+What remains is a death before any such touch has arrived: the cell cannot tell it from a slow way, and serves for 4 s. Sending the touch with the attach, and a renewal at once, would close most of that. It is not built.
+
 ### A leader's death
 
 The election ended at 0.34 s, the winner's probe was answered at 0.42, and the waiting writes committed at 0.51. A vote now says where the voter's log ends, and stands for that answer.

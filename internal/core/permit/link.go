@@ -172,7 +172,22 @@ func (l *link) wish(now time.Duration) (held, bool) {
 		wish.names = latest.names
 		return wish, true
 	}
+	if latest == nil {
+		l.session.lend(&trial)
+	}
 	return trial, latest == nil
+}
+
+// lend has a link's first permit name supports that the session has for other cells, while its own sponsors have yet to answer.
+// Those others are told of every new link. An owner that dies as it is handed its first record there is so missed as soon as any.
+func (s *session) lend(first *held) {
+	for _, p := range s.panels {
+		names := [sponsorCount]uint64{p.backings[0].number, p.backings[1].number, p.backings[2].number}
+		if !p.failing && !slices.Contains(names[:], 0) {
+			*first = held{panel: p, names: names, ends: first.ends}
+			return
+		}
+	}
 }
 
 // hears reports whether anything has come since a trial was asked for, from the cell or from two sponsors.

@@ -125,3 +125,29 @@ func TestAStarvedOwnerIsReplacedEarlyOnlyOnceItsBeliefHasEnded(t *testing.T) {
 	require.Positive(t, early)
 	require.True(t, caught, "a planted bug makes two believers")
 }
+
+// A known issue, if no touch with supports has reached the cell. The owner's sponsors are in regions A, B and C,
+// and cell 1 needs others. If its first permit waited for those, 23 of these 30 deaths would be late.
+func TestAnOwnerThatDiesAsItJoinsACellIsStillMissedLate(t *testing.T) {
+	late := 0
+	for seed := range uint64(3) {
+		for life := 50 * time.Millisecond; life <= 500*time.Millisecond; life += 50 * time.Millisecond {
+			scriptIn(t, plainShape(), seed, func(s scene) {
+				s.operator.desire(1, []string{"C1", "C2", "D1", "D2", "E1"})
+				s.runFor(15 * time.Second)
+				owner, _ := s.owner("A2", 0)
+				s.runFor(time.Duration(seed) * 70 * time.Millisecond)
+				owner.acquire("b/1", true, "")
+				s.runFor(life)
+				owner.die()
+				owner.site.crash()
+				ended := func() bool { return s.counts.Expiries == 2 }
+				if !s.runUntil(2*time.Second, ended) && s.runUntil(13*time.Second, ended) {
+					late++
+				}
+			})
+		}
+	}
+	require.Positive(t, late, "the known issue is gone")
+	require.Less(t, late, 15)
+}
