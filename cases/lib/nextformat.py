@@ -13,15 +13,9 @@ FIRST_FENCE = 1_000_000
 # No protobuf message begins with the byte 7.
 EDITS = [
     ("internal/core/replica/format.go", "CurrentFormat = ", "CurrentFormat = 1 + "),
-    ("internal/core/replica/proposals.go", "r.encodeProposal(p.Proposal)", "r.encodeProposal(marked(p.Proposal))"),
-    ("internal/core/replica/proposals.go", "type proposal struct", """func marked(p *wire.Proposal) *wire.Proposal {
-        if Format(p.Format) < CurrentFormat { return p }
-        copied := &wire.Proposal{}
-        must(copied.UnmarshalVT(wire.Encode(p)))
-        copied.Command = append([]byte{7}, p.Command...)
-        return copied
-    }
-    type proposal struct"""),
+    ("internal/core/replica/proposals.go", "uint32(r.FleetFormat())\n", """uint32(r.FleetFormat())
+    if Format(p.Format) == CurrentFormat && slices.Index(p.Command, 7) != 0 { p.Command = append([]byte{7}, p.Command...) }
+    """),
     ("internal/core/replica/format.go", "return machine.Apply(", """if Format(proposal.Format) == CurrentFormat {
         return machine.Apply(index, proposal.Command[1:], wantAnswer)
     }
