@@ -14,7 +14,7 @@ FIRST_FENCE = 1_000_000
 EDITS = [
     ("internal/core/replica/format.go", "CurrentFormat = ", "CurrentFormat = 1 + "),
     ("internal/core/replica/proposals.go", "uint32(r.FleetFormat())\n", """uint32(r.FleetFormat())
-    if Format(p.Format) == CurrentFormat && slices.Index(p.Command, 7) != 0 { p.Command = append([]byte{7}, p.Command...) }
+    if Format(p.Format) == CurrentFormat && slices.Index(p.Command, 7) != 0 { p.Command, p.copied = append([]byte{7}, p.Command...), nil }
     """),
     ("internal/core/replica/format.go", "return machine.Apply(", """if Format(proposal.Format) == CurrentFormat {
         return machine.Apply(index, proposal.Command[1:], wantAnswer)
