@@ -71,11 +71,7 @@ func setUserTimeout(fd uintptr, timeout time.Duration) {
 }
 
 func readProgress(fd uintptr) Progress {
-	info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
-	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
-		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
-		return Progress{}
-	}
+	info, _ := Info(int(fd)) // It is all zeros if it is not known.
 	if info.Min_rtt == math.MaxUint32 {
 		info.Min_rtt = 0
 	}

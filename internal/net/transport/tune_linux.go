@@ -1,11 +1,14 @@
 package transport
 
 import (
+	"encoding/binary"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/kestrel/internal/net/socket"
 )
 
 const (
@@ -28,6 +31,8 @@ const (
 // HasBBR reports whether the kernel lets this process select BBR. Without it, a long link that
 // loses packets carries a small fraction of its capacity.
 func HasBBR() bool { return probe(func(fd int) bool { return setCongestion(fd, "bbr") }) }
+
+var usesBBR = sync.OnceValue(HasBBR)
 
 // Linux caps a buffer silently and stops tuning it all the same, so a capped size is worse than none.
 var hasLargeBuffers = sync.OnceValue(func() bool {
@@ -53,7 +58,7 @@ func probe(test func(fd int) bool) bool {
 }
 
 func setCongestion(fd int, name string) bool {
-	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil
+	return socket.SetOption(fd, unix.TCP_CONGESTION, []byte(name))
 }
 
 // tuneStream prepares a TCP socket for long, lossy links. A kernel may lack any of the options.
@@ -84,7 +89,9 @@ func control(conn *net.TCPConn, use func(fd int)) {
 }
 
 func setUnsentLimit(conn *net.TCPConn, bytes int) {
-	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+	control(conn, func(fd int) {
+		socket.SetOption(fd, unix.TCP_NOTSENT_LOWAT, binary.NativeEndian.AppendUint32(nil, uint32(bytes)))
+	})
 }
 
 func slowRetransmits(conn *net.TCPConn, extra time.Duration) {
@@ -98,10 +105,11 @@ func slowRetransmits(conn *net.TCPConn, extra time.Duration) {
 // that would cut the window to four packets every ten seconds. During loss recovery the window is
 // small and would stay so; restartBBR then reports that it should be tried again.
 func restartBBR(conn *net.TCPConn) (done bool) {
+	if !usesBBR() {
+		return true
+	}
 	control(conn, func(fd int) {
-		if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
-			done = true
-		} else if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Ca_state == stateOpen {
+		if info, known := socket.Info(fd); known && info.Ca_state == stateOpen {
 			done = setCongestion(fd, "reno") && setCongestion(fd, "bbr")
 		}
 	})
