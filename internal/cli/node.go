@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/host"
+	"example.com/kestrel/internal/node/hugepages"
 	"example.com/kestrel/internal/node/threads"
 )
 
@@ -50,6 +51,7 @@ func nodeCommand() *cobra.Command {
 		budget.LimitHeap()
 		go budget.GovernCollection(ctx)
 		go threads.GovernNode(ctx)
+		go hugepages.Keep(ctx, budget.Memory(), threads.Pressed)
 		return node.Run(ctx, cfg, log)
 	})
 }

@@ -26,6 +26,8 @@ const (
 
 var (
 	widen = make(chan struct{}, 1)
+	// burstUntil is by the gauge's clock.
+	burstUntil atomic.Int64
 	// served is set by Serve, and cleared in each period.
 	served atomic.Bool
 )
@@ -66,7 +68,7 @@ func govern(ctx context.Context, awaited func() bool) {
 			// A starved process cannot get that share. If all such took more threads, none would gain, so only those do that others wait for.
 			// One that is wide stays so, since it may have been too slow to say that it serves.
 			if (awaited() || runtime.GOMAXPROCS(0) > 1) && Strain().Starved || float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
-				Widen()
+				askToWiden()
 			} else if usedAt.After(wideUntil) {
 				runtime.GOMAXPROCS(1)
 			}
@@ -76,6 +78,17 @@ func govern(ctx context.Context, awaited func() bool) {
 
 // Widen says that a burst of work is about to come. It never blocks.
 func Widen() {
+	burstUntil.Store(int64(time.Since(gauge.origin) + wideFor))
+	askToWiden()
+}
+
+// Pressed reports whether a burst is near or under way, or the process or its machine is short of time.
+func Pressed() bool {
+	reading := Strain()
+	return reading.Strained() || reading.Full || int64(time.Since(gauge.origin)) < burstUntil.Load()
+}
+
+func askToWiden() {
 	select {
 	case widen <- struct{}{}:
 	default:
