@@ -67,7 +67,7 @@ type FeedOption func(*kestrelv1.FeedRequest)
 // FromNow gives an empty snapshot to the homes that exist now and are not in the cursor.
 func FromNow() FeedOption { return func(request *kestrelv1.FeedRequest) { request.FromNow = true } }
 
-// A node sends a status every second, so one that is silent for feedSilence is left. A large page may only be slow, so each
+// A node sends a status every second, so one that is silent for feedSilence is left. A large page, or a start without the root, may only be slow, so each
 // silence doubles that, up to maxFeedSilence, until a feed has caught up.
 const (
 	feedSilence    = 4 * time.Second
@@ -132,13 +132,13 @@ func (f *feed) run(ctx context.Context) error {
 func (f *feed) follow(ctx context.Context, n *node) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silent := time.AfterFunc(feedSilence, cancel)
+	silent := time.AfterFunc(f.silence, cancel)
 	defer silent.Stop()
 	stream, err := kestrelv1.NewOwnershipClient(n.data).Feed(ctx, f.request, generatedCodec)
 	for answered := false; err == nil; answered = true {
 		var response *kestrelv1.FeedResponse
 		response, err = stream.Recv()
-		if !silent.Stop() && answered {
+		if !silent.Stop() {
 			f.silence = min(2*f.silence, maxFeedSilence)
 		}
 		for _, batch := range response.GetBatches() {

@@ -221,6 +221,10 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		{"a watch skips a grant", "watch-complete", func(s story) { delete(s, "change 5") }},
 		{"a watch stops early", "watch-catches-up", func(s story) { delete(s, "change 9") }},
 		{"a watch repeats", "watch-order", func(s story) { s.add("repeat", "runner", record.Change, 24.5, 24.5, *s["change 9"]) }},
+		{"a feed splits a batch", "feed-whole", func(s story) {
+			s.add("half", "b#0", record.Change, 24, 24, entry{Watch: "f", Batch: "first", Detail: "put", Value: "z", Fence: 8, Owner: "b", Version: 4, Revision: 6})
+			s.add("rest", "b#0", record.Change, 24, 24, entry{Watch: "f", Batch: "second", Detail: "put", Key: "g/hot-0", Value: "o", Fence: 7, Owner: "b", Version: 1, Revision: 7})
+		}},
 		{"watches differ", "watch-agrees", func(s story) {
 			s.add("other", "b#0", record.Change, 24, 24, entry{Watch: "v", Detail: "owner", Fence: 5, Owner: "a", Revision: 2})
 		}},

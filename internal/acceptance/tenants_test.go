@@ -61,6 +61,13 @@ func TestTenantsShareACluster(t *testing.T) {
 	as(billing, 4, "the quota of */billing/ allows 2 records", "hold r0-s0/billing/2 --wait")
 	as(viewer, 0, "Home r0-s0 uses 100% of the quota of */billing/", "status --wait 1m")
 
+	u.needs("python3")
+	python := exec.CommandContext(t.Context(), "python3", "-B", "-c",
+		"import kestrel, sys; kestrel.Session(kestrel.Client(sys.argv[1], kestrel.Identity(sys.argv[2])), 'python').acquire('r0-s0/billing/2')", o.At.HTTP, billing)
+	python.Dir = filepath.Join(root, "python")
+	complaint, _ := python.CombinedOutput()
+	require.Contains(t, string(complaint), "OverQuota")
+
 	u.needs("curl")
 	files, metrics := pki.FilesIn(viewer), ""
 	credentials := []string{"--cacert", files.CA, "--cert", files.Cert, "--key", files.Key}
@@ -96,6 +103,12 @@ func TestTenantsShareACluster(t *testing.T) {
 	u.eventually("the last change is logged", func() bool {
 		log, _ = os.ReadFile(o.At.LogFile)
 		return strings.Contains(string(log), `prefix=*/billing/"`)
+	})
+	u.start(launchtest.Binary(t), "cert", "revoke", "controller/radio", "--dir", string(u.Files)).exits(0)
+	u.eventually("a revoked certificate's connection is logged", func() bool {
+		o.Run("get", "r0-s0/radio/1", "--identity", radio, "--timeout", "500ms")
+		log, _ = os.ReadFile(o.At.LogFile)
+		return strings.Contains(string(log), "kind=denial identity=controller/radio")
 	})
 	require.NotContains(t, string(log), "secret")
 	for action, author := range map[string]string{

@@ -33,6 +33,7 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 		require.NoError(t, command.Process.Kill())
 		require.ErrorContains(t, command.Wait(), "killed")
 	}
+	old.Expect(0, "enforces", "admin", "quota", "*/tenant/", "--records", "0")
 	old.put(session, "r0-s0/unchanged", []byte("first"))
 	old.put(session, "r0-s0/changed", []byte("first"), client.InBundle("pair"))
 	deleted := old.put(session, "r0-s0/deleted", []byte("first"))
@@ -56,5 +57,6 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
 	require.Equal(t, want, next.contents(""))
+	next.Expect(4, "over quota", "hold", "later/tenant/x")
 	next.Expect(4, "start a new backup", "backup", file, "--follow")
 }
