@@ -56,9 +56,17 @@ A first try compared clusters with each other, and showed nothing: two without a
 
 Each further consumer of everything should add about 2.5%, since feeds share nothing. In a burst a followed home's grant is appended to one more queue. Its consumers get nothing for 2 s from when the failover is near.
 
+## Ten minutes away
+
+One run on twelve sites, with the same load offered. While the consumer was away, every region was restarted, 8 of the 64 homes moved, all five voters of the cell were drained, and a region was killed.
+The consumer then read 314,435 changes in 3.6 s, and each record's versions had no gap. A quarter of the offered writes had failed: for five minutes four other test clusters shared the two cores.
+
 ## Following a backup
 
 `backup --follow` takes a cursor, then a backup, and then appends the feed from that cursor. A restore skips the changes up to each home's revision in the backup. The feed's own snapshot could not replace the backup, which also has regions, quotas and hosts.
 
 The restore merges the two files into an ordinary backup, so nothing in the cluster knows of following. The merge is deterministic, because an interrupted restore is resumed by the file's hash.
 A mark follows each sync. A bad frame with a mark behind it is therefore damage and is refused, where stopping at it would silently lose the rest.
+
+One run on six sites at 660 writes a second lost a region, and then every node at once. In the restored cluster each home's newest write was from 0.05 to 0.49 s before that.
+A second consumer that read nothing was connected throughout, and no write failed.
