@@ -63,3 +63,6 @@ Nodes used 300 cores and 663 GB. Two regions had collapsed in the set-up, mostly
 Besides, each step of a node went through all its cells, each step of a cell through all its sessions, and leaders gave way to each other 1,002 times.
 
 With those cured, we ask again.
+At `191865c2` the set-up again took all of its 110 s, and 42 machines of four other regions had not finished when our limit of 330 s ended the run. That also lost its logs.
+
+What keeps a region collapsed? It takes regions of many cells at this density, which one machine cannot hold, but not eight of them. We ask four regions of 200 sites on 28 machines of eight cores, and keep each machine's counters.
