@@ -43,7 +43,7 @@ Both came at a load average of about 230 on 32 cores. The machine was quieter fo
   The case now compares each grant with the old owner's deadline. In 46 more such pauses the heir came after 9.8 s or more, and never before the deadline.
   **It was very likely safe.** A TTL counts from the acquire or the last confirmed renewal, and not from the pause. A node just back from an outage may earn only trials of 4 s, which add nothing to the acquire's 10.
   `TestAStarvedOwnerIsReplacedEarlyOnlyOnceItsBeliefHasEnded` stages that outage on starved processors, with pauses and clogged streams. In 6 seeds of 13 the heir came 0.7 to 7.6 s after the pause, always over 10 s after the acquire, and never during a belief.
-  It catches a planted bug. We also read for a clock that is read too early, and found none: a replica reads it after it takes its inbox, and a sponsor and a holder under their locks.
+  500 seeds pass, and it catches a planted bug. We also read for a clock that is read too early, and found none: a replica reads it after it takes its inbox, and a sponsor and a holder under their locks.
 - A healthy owner with a TTL of 0.5 s was often in doubt, and once evicted. On a quiet machine neither this commit nor 0.5.0 did either in three rounds.
 
 ## A false alarm
