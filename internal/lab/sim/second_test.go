@@ -105,7 +105,7 @@ func TestALongTTLPutsOffNoReturnFromTheBench(t *testing.T) {
 }
 
 func TestOnSlowDisksABenchPutsOffNoFailover(t *testing.T) {
-	// The new leader saves the owner's last touch, which voids the first expiry.
+	// With the slowest disks, the first candidate's log falls behind another's, and a second term is needed.
 	await := knownLate(t, 6*time.Second)
 	for sync := 1100 * time.Millisecond; sync < 2*time.Second; sync += 200 * time.Millisecond {
 		scriptIn(t, threeRegions(), 1, func(s scene) {
@@ -303,5 +303,19 @@ func TestSixVotersAtRandom(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 		return true
+}
+
+// Two voters would both stand if their pre-votes waited for their disks.
+func TestOnSlowDisksOneTermElectsALeader(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.owner("A2", limits.MaximumTTL)
+		s.waiter("C2")
+		s.syncTime, s.steadySyncs = 1700*time.Millisecond, true
+		s.runFor(6 * time.Second)
+		old := s.cell.leader()
+		term := old.members[0].core.Term()
+		s.network.split(s.region(0), s.sites)
+		s.await(grantWithin, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != old })
+		require.Equal(t, term+1, s.cell.leader().members[0].core.Term())
 	})
 }
