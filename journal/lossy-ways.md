@@ -47,6 +47,7 @@ With links that are down for 2 s in every 3, the rule for silences took 9 late o
 
 - *Telling the next node only how long the session has been blocked.* The true moment creeps on while the session stays blocked, so the next node both ended it early and took it for one that had outlived an outage.
 - *Counting a run from an answer that was only overtaken.* A starved node answers out of order. The simulator then found its way lossy and narrow at once, and ended a healthy waiter. A late answer now undoes both verdicts.
+- *Giving a new session only its trial.* Three of 5,000 seeds ended one before it could work. It now gets 7 s from its first answer.
 - *Taking a way for lossy after 2 s of silence, not 4.* It did not save the seed that it was for.
 - *The rule on every way* was not tried. A write that waits looks the same in a busy cell, and overload would then evict.
 
@@ -56,3 +57,8 @@ A node that hears almost nothing cannot tell loss from one outage for the first 
 Over other seeds that made about 1 owner in 1,000 late at 60% loss, once by 6 s, and 1 in 15 of those with such writes on links that are down for 3 s in every 4. A touch overtakes only a write that has yet to leave its node, or is sent again.
 
 Clients of 0.5.0 and Python's HTTP client pass no time on, so each of their moves still buys a trial.
+
+## A fault that the traces showed besides
+
+`healed-split-evicts-long-ttls` lost one lease of 81, and not through its split. A guest with a TTL of 7 s had moved in. Until an answer it could ask only for a trial, which added nothing to its permit.
+So no touch was due, no answer came, and the permit ran out on sound links. A touch is now due whenever the controller has earned one, whatever the answers allow. `TestAGuestThatMovesInStaysConfirmed` failed before.

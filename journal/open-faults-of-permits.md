@@ -19,7 +19,7 @@ Two scenarios of the simulator pass the 15 s, and both spend most of it without 
   Of 28 phases, 8 are still late: six by 0.45 s, and the worst by 3.95.
 - **Syncs take 1.7 s or more.** We had blamed the dead owner's last touch, which voids an expiry. In fact the first election fails: once two voters stood 85 ms apart, on pre-votes that had waited behind a sync,
   and once a voter's log grew past the candidate's. The second term began 6 to 7 s later.
-  Pre-votes now wait for no sync. Of 224 such failovers, with syncs of 0.7 to 1.9 s and two TTLs, 20 had taken 15 s or more, and now 5 do, up to 20.1 s. Hastening only the pre-votes to others, and not a candidate's own, gained nothing.
+  Pre-votes now wait for no sync. Of 224 such failovers, with syncs of 0.7 to 1.9 s and two TTLs, 20 had taken 15 s or more, and now 6 do, up to 20.1 s. Hastening only the pre-votes to others, and not a candidate's own, gained nothing.
 
 ## Where permits are weaker than 0.5.0
 

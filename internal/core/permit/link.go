@@ -235,6 +235,9 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 	case (!recent || revived) && latest.state == granted && l.lossy() && l.earned() > now+touchGap:
 		// Even one that asks for nothing can show that the session works.
 		return wish, 1
+	case !recent && latest.state == granted && l.earned() >= latest.ends+intervalFor(s.ttl):
+		// The last answer may allow no more than the link has, and then only another can.
+		return wish, 1
 	case useful && !recent && latest.state == granted && latest.ends < now+touchEvery && wish.ends > latest.ends+period:
 		// Short permits are renewed sooner.
 		return wish, 1
@@ -254,14 +257,15 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 // was sent, and so has had its earlier writes answered. If the wait began at 0 s, it may ask for up to 11 s.
 func (l *link) answered(now time.Duration, asked *held, index uint64) {
 	s := l.session
+	isNew := l.answeredAt == Never && l.arrivedAt == Never
 	worked := l.believes(now) && l.believedSince+period < asked.since
 	switch {
 	case s.guest:
 		l.workBy = min(asked.since+trialTime, s.broughtBy)
 	case worked || !l.lossy():
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
-	case l.outlives(asked.sentAt):
-		l.workBy = asked.sentAt + permitTime - touchEvery
+	case isNew || l.outlives(asked.sentAt):
+		l.workBy = max(l.workBy, now+permitTime-touchEvery)
 	}
 	l.answeredAt = now
 	l.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt})
@@ -278,6 +282,9 @@ func (l *link) believes(now time.Duration) bool {
 
 // reattach voids the permits. A touch that is under way may yet be saved for the new attachment.
 func (l *link) reattach(attachment uint64) {
+	if l.attachment != 0 {
+		l.arrivedAt = Never
+	}
 	l.attachment = attachment
 	for _, p := range l.permits {
 		if p.state == granted {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -235,4 +236,28 @@ func FuzzDatagrams(f *testing.F) {
 		s.run(3 * time.Second)
 		require.True(t, s.believes)
 	})
+}
+
+// Its permit as a guest outlasts the trial that it could ask for, and yet only a touch can earn it more.
+func TestAGuestThatMovesInStaysConfirmed(t *testing.T) {
+	for _, ttl := range []time.Duration{limits.DefaultTTL, 5 * time.Second, 7 * time.Second, limits.MaximumTTL} {
+		for visit := 12 * time.Second; visit < 15*time.Second; visit += period {
+			s := newStage(t)
+			s.start(ttl)
+			s.controller = "visits"
+			s.run(visit)
+			s.controller = "renews"
+			s.run(20 * time.Second)
+			require.NotContains(t, s.story.String(), "doubt", "%v after %v", ttl, visit)
+		}
+	}
+}
+
+func TestANewSessionOnALossyWayHasTimeToWork(t *testing.T) {
+	s := newStage(t)
+	s.start(limits.DefaultTTL)
+	for _, command := range []string{"cut b,c,b2,c2 node", "cell leaderless", "run 4.5s", "cell serves", "run 1s"} {
+		s.play(strings.Fields(command))
+	}
+	require.True(t, s.believes, &s.story)
 }

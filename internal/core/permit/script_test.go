@@ -32,7 +32,7 @@ var (
 //
 //	start TTL               the session attaches, and renews every 200 ms
 //	run DURATION
-//	controller STATE        renews, hangs or blocked
+//	controller STATE        renews, hangs, blocked, or visits as a guest
 //	cut FROM TO, heal       each is a comma-separated list of node, cell and sponsors
 //	delay FROM TO DURATION
 //	pause SPONSOR DURATION  it then reads what has come, after its timer has fired
@@ -230,7 +230,7 @@ func (s *stage) run(length time.Duration) {
 
 func (s *stage) renew() {
 	s.sent = append(s.sent, s.now)
-	blocked := Blockage{Everywhere: s.controller == "blocked"}
+	blocked := Blockage{Everywhere: s.controller == "blocked", Guest: s.controller == "visits"}
 	if s.workBy != 0 {
 		blocked.Left = cmp.Or(s.workBy-s.now, -1)
 	}

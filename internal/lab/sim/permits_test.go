@@ -116,11 +116,11 @@ func TestAStarvedOwnerIsReplacedEarlyOnlyOnceItsBeliefHasEnded(t *testing.T) {
 			t.Logf("seed %d: the heir came %v after the pause, and %v after the acquire", *firstSeed+seed, sincePause, sinceAcquire)
 			early++
 		}
-		if !caught {
-			_, _, err = pauseStarvedOwner(t, *firstSeed+seed, shortensPermits)
-			broken, _ := errors.AsType[violation](err)
-			caught = broken.rule == oneBeliever
-		}
+	}
+	for seed := uint64(1); seed <= 300 && !caught; seed++ {
+		_, _, err := pauseStarvedOwner(t, seed, shortensPermits)
+		broken, _ := errors.AsType[violation](err)
+		caught = broken.rule == oneBeliever
 	}
 	require.Positive(t, early)
 	require.True(t, caught, "a planted bug makes two believers")
