@@ -303,6 +303,7 @@ func TestSixVotersAtRandom(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 		return true
+	})
 }
 
 // Two voters would both stand if their pre-votes waited for their disks.
