@@ -81,7 +81,7 @@ A node with no replica still wakes 56 times a second, by one trace:
 | Renewals | 5 |
 
 So no wider beat can reach half. Of the nodes' time, 22% is the scheduler, its monitor and the kernel's switches, 14% the replicas' cores, 6% disks and 4% collection.
-The next step is for the farthest sponsor to answer only when another is late, which by count is worth about 3%.
+[The next attempts](halving-the-calm.md) went after those.
 
 | Not kept, or not built | Why |
 |---|---|
