@@ -91,3 +91,7 @@ The simulator's controllers now count their requests, take second places, declin
 The rule for failed acquires found [another bug](bug-undone-acquire-keeps-origin.md) in its first 11 seeds.
 The rule for pools could at first never fail: it looked for a dead owner's record before its deal, and one entry does both. The planted bug showed that.
 The lease core has a property test for each fact, in `facts_test.go`.
+
+It also gave one false alarm, in a seed where a queued acquire moved with its home, was granted unheard, and came back through the pool while its caller still waited.
+The simulator's controller took that lease, cancelled its now needless place, and only then had the lease judged, so the acquire counted as failed. The lease is now judged first.
+The Go library tells that caller of no failure either: it is given the pushed lease, which its cancel then recalls. `TestAFailbackToACallerWhoStillWaitsIsBelieved` fails with the old order.

@@ -147,8 +147,9 @@ func (c *controller) granted(cell int, grant *wire.Grant) {
 			return
 		}
 		c.holdings, c.claims = append(c.holdings, h), without(c.claims, answered)
-		c.leaveQueue(grant.Key)
+		// A claim that this very lease makes needless had not failed when it came.
 		c.w.model.checkTakenUp(c, h)
+		c.leaveQueue(grant.Key)
 	}
 	h.cell, h.moving, h.disputed = cell, false, h.disputed || h.cell != cell && !h.moving
 	c.w.model.checkBeliefs(c)

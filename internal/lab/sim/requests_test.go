@@ -105,3 +105,30 @@ func TestAFailbackAfterAFailedAcquireIsNotBelieved(t *testing.T) {
 		return c.holding(key) == nil
 	})
 }
+
+// The same failback reaches a caller who still waits. Its acquire has not failed, so the lease is good.
+func TestAFailbackToACallerWhoStillWaitsIsBelieved(t *testing.T) {
+	script(t, func(s scene) {
+		owner, h := s.owner("C2", 0)
+		c := s.addController(s.byName["B2"], &wire.Controller{Name: "caller", Pool: "radios", Failback: true}, 1)
+		c.acquire(key, true, "")
+		waiting := c.claim(key)
+		s.await(5*time.Second, "the place", func() bool { return waiting.queued })
+
+		// As during a move, the claim does not depend on the attachment in the cell that grants it unheard.
+		waiting.cell = cellCount
+		var late []*wire.Grant
+		c.delay = func(grant *wire.Grant) { late = append(late, grant) }
+		owner.release(h, &wire.Release{})
+		s.await(5*time.Second, "the grant", func() bool { return len(late) == 1 })
+		c.pause(4 * time.Second)
+		s.await(grantWithin, "the failback", func() bool { return len(late) == 2 })
+		require.Equal(t, waiting.id, s.model.records[key].owedTo[late[1].Fence])
+		require.False(t, c.failed[waiting.id])
+
+		c.delay = nil
+		c.hear(0, late[1])
+		require.True(t, c.holds(key))
+		require.Empty(t, c.claims)
+	})
+}
