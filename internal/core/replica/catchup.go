@@ -88,11 +88,12 @@ func (r *Replica) spendPace(p *peer, bytes int) {
 // sendPaced sends a paced peer what is due, and returns when the rest will be.
 func (r *Replica) sendPaced(p *peer) time.Duration {
 	if r.now >= p.nextPieceAt && len(p.stream) > 0 {
+		if r.backedUp(p) {
+			return r.awaitLink(p)
+		}
 		count, bytes := 0, 0
 		for ; count < len(p.stream) && bytes < maxHeldBytes; count++ {
-			for _, entry := range p.stream[count].Entries {
-				bytes += len(entry.Data) + 1
-			}
+			bytes += entryBytes(p.stream[count])
 		}
 		rest, restBytes := p.stream[count:], p.streamBytes-bytes
 		p.stream, p.streamBytes = p.stream[:count:count], bytes
@@ -108,7 +109,7 @@ func (r *Replica) sendPaced(p *peer) time.Duration {
 
 // sendBacklog sends in pieces what has built up for a peer that is no longer paced.
 func (r *Replica) sendBacklog(p *peer) {
-	for p.streamBytes > 2*maxAppendBytes && len(p.stream) > 1 {
+	for p.streamBytes > 2*maxAppendBytes && len(p.stream) > 1 && !r.backedUp(p) {
 		p.nextPieceAt = r.now
 		r.sendPaced(p)
 	}

@@ -37,6 +37,7 @@ type outbox struct {
 	// append that is being timed ends at index timed.
 	answersIn, timedAt time.Duration
 	timed              uint64
+	unanswered         unanswered
 
 	heartbeatDue             bool
 	heartbeatAt, announcedAt time.Duration
@@ -85,21 +86,20 @@ func (r *Replica) enqueue(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		p.announcedAt, message.Index = r.now, new(message.GetSnapshot().GetMetadata().GetIndex())
 	}
-	if len(p.stream) == 0 {
+	if p.supersede(message); len(p.stream) == 0 {
 		p.heldSince = r.now
 	}
 	if p.streamBytes == 0 {
 		p.entriesSince = r.now
 	}
-	for _, entry := range message.Entries {
-		p.streamBytes += len(entry.Data) + 1
-	}
+	p.streamBytes += entryBytes(message)
+	waits := p.streamBytes >= maxHeldBytes && (r.paces(p) || r.backedUp(p))
 	p.urgent = p.urgent || message.GetType() != raftpb.MsgApp
-	if n := len(p.stream); n == 0 || r.paces(p) && p.streamBytes >= maxHeldBytes || !merge(p.stream[n-1], message) {
+	if n := len(p.stream); n == 0 || waits || !merge(p.stream[n-1], message) {
 		p.stream = append(p.stream, message)
 	}
-	if p.streamBytes >= maxHeldBytes && !r.paces(p) {
-		if r.sendBacklog(p); len(p.stream) > 0 {
+	if p.streamBytes >= maxHeldBytes && !waits {
+		if r.sendBacklog(p); len(p.stream) > 0 && !r.backedUp(p) {
 			r.sendStream(p)
 		}
 	}
@@ -149,10 +149,13 @@ func (r *Replica) flush() time.Duration {
 		if r.sendBacklog(p); len(p.stream) == 0 {
 			continue
 		}
-		if due := r.streamDue(p); due <= r.now {
-			r.sendStream(p)
-		} else {
+		switch due := r.streamDue(p); {
+		case due > r.now && p.streamBytes < maxHeldBytes:
 			next = min(next, due)
+		case r.backedUp(p):
+			next = min(next, r.awaitLink(p))
+		default:
+			r.sendStream(p)
 		}
 	}
 	return next
@@ -222,6 +225,7 @@ func (o *outbox) timeAnswer(now time.Duration, answer *raftpb.Message) {
 }
 
 func (r *Replica) sendStream(p *peer) {
+	r.trimRepeat(p)
 	if last := p.stream[len(p.stream)-1]; len(last.Entries) > 0 && p.timed == 0 {
 		p.timed, p.timedAt = last.GetIndex()+uint64(len(last.Entries)), r.now
 	}

@@ -33,6 +33,8 @@ type world struct {
 	editors     []*editor
 	// quiet stops controllers and operators from starting anything new.
 	quiet bool
+	// backsUp has appends wait for their links now and then.
+	backsUp bool
 	// era ends the faults of an earlier act, whose repairs must not disturb a later one.
 	era int
 	// delicate is called at moments when a fault would do most harm.

@@ -75,6 +75,9 @@ type Network interface {
 	Keep(owner string, lane Lane, sites []string)
 	// Connected reports whether a message on LaneRequest would leave for the site without a handshake.
 	Connected(to string) bool
+	// Queued is how many bytes wait to leave for the site on a lane.
+	Queued(to string, lane Lane) int
+
 	// Moved grows by the bytes that cross between this site and another on LaneRequest, as the kernel counts them.
 	Moved(with string) int64
 	// Warm sends about so many bytes of padding, behind any real traffic, so that the

@@ -244,6 +244,24 @@ func (t *Transport) Connected(to string) bool {
 	return l.current != nil
 }
 
+// Queued implements Network.
+func (t *Transport) Queued(to string, lane Lane) (bytes int) {
+	known, found := t.peers.Load(to)
+	if !found {
+		return 0
+	}
+	links := known.(*peer).links[lane:]
+	if lane != LaneSpare {
+		links = links[:1]
+	}
+	for i := range links {
+		links[i].mu.Lock()
+		bytes += links[i].bytes
+		links[i].mu.Unlock()
+	}
+	return bytes
+}
+
 // Moved implements Network.
 func (t *Transport) Moved(with string) int64 {
 	if known, found := t.peers.Load(with); found {

@@ -49,6 +49,10 @@ func (s sender) Reply(to string, path replica.Path, reply *wire.Reply) {
 
 func (s sender) Warm(to string, bytes int) { s.host.Network.Warm(to, transport.LaneLog, bytes) }
 
+func (s sender) Backlog(to string) int {
+	return s.host.Network.Queued(to, transport.LaneLog) + s.host.Network.Queued(to, transport.LaneSpare)
+}
+
 func (s sender) ToVoter(site string, envelope *wire.Envelope) {
 	s.host.metrics.countRenewal(s.send(site, transport.LaneDatagram, transport.KindGroup, envelope))
 }

@@ -135,4 +135,5 @@ func (e *endpoint) SendPooled(to string, lane transport.Lane, kind transport.Kin
 func (*endpoint) Keep(string, transport.Lane, []string) {}
 func (*endpoint) Connected(string) bool                 { return true }
 func (*endpoint) Moved(string) int64                    { return 0 }
+func (*endpoint) Queued(string, transport.Lane) int     { return 0 }
 func (*endpoint) Warm(string, transport.Lane, int)      {}

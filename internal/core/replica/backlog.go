@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A full link carries each entry once. Raft repeats an unanswered probe at every heartbeat, and after a refusal sends
+// again all that was in flight. Behind a long queue those copies would leave room for nothing else, and keep it long.
+// So appends wait here and not in the connection, where a repeat can still take their place.
+
+// maxBacklogBytes is how much may wait in a peer's connections before its appends wait here.
+const maxBacklogBytes = 2 * maxAppendBytes
+
+// unanswered is the last large append that has left for a replica, until that answers for it.
+type unanswered struct {
+	replica, term, index uint64
+	entries              int
+}
+
+func (u *unanswered) take(answer *raftpb.Message) {
+	if answer.GetIndex() == u.index || answer.GetIndex() > u.index && !answer.GetReject() {
+		*u = unanswered{}
+	}
+}
+
+func (r *Replica) backedUp(p *peer) bool {
+	return p.streamBytes > 0 && r.Network.Backlog(p.site) > maxBacklogBytes
+}
+
+// awaitLink returns when to look again at a peer that is backed up. A former leader's appends are of no use.
+func (r *Replica) awaitLink(p *peer) time.Duration {
+	if r.role != raft.StateLeader {
+		p.dropAppends(func(*raftpb.Message) bool { return true })
+	}
+	if !r.hears(p) {
+		return r.now + TickPeriod
+	}
+	return r.now + batchWindow/4
+}
+
+func entryBytes(message *raftpb.Message) (bytes int) {
+	for _, entry := range message.Entries {
+		bytes += len(entry.Data) + 1
+	}
+	return bytes
+}
+
+func (o *outbox) dropAppends(doomed func(*raftpb.Message) bool) {
+	o.stream = slices.DeleteFunc(o.stream, func(waiting *raftpb.Message) bool {
+		drops := waiting.GetType() == raftpb.MsgApp && doomed(waiting)
+		if drops {
+			o.streamBytes -= entryBytes(waiting)
+		}
+		return drops
+	})
+}
+
+// supersede drops the waiting appends that Raft has begun to send again.
+func (o *outbox) supersede(next *raftpb.Message) {
+	n := len(o.stream)
+	if n == 0 || next.GetType() != raftpb.MsgApp || len(next.Entries) == 0 {
+		return
+	}
+	if last := o.stream[n-1]; last.GetIndex()+uint64(len(last.Entries)) != next.GetIndex() {
+		o.dropAppends(func(waiting *raftpb.Message) bool { return waiting.GetIndex() >= next.GetIndex() })
+	}
+}
+
+// trimRepeat takes out of a stream's first append the entries that are on their way already. If those after 10 up to 20
+// are, one up to 25 becomes an empty append after 10, whose answer says if they were lost, and one of 21 to 25.
+func (r *Replica) trimRepeat(p *peer) {
+	first := p.stream[0]
+	if first.GetType() != raftpb.MsgApp || entryBytes(first) <= r.ChunkBytes/carriedShare {
+		return
+	}
+	sent := p.unanswered
+	p.unanswered = unanswered{first.GetTo(), first.GetTerm(), first.GetIndex(), sent.entries}
+	if p.unanswered != sent {
+		p.unanswered.entries = len(first.Entries)
+		return
+	}
+	p.streamBytes -= entryBytes(first)
+	if len(first.Entries) > sent.entries {
+		last := first.Entries[sent.entries-1]
+		rest := &raftpb.Message{
+			Type: first.Type, From: first.From, To: first.To, Term: first.Term, Commit: first.Commit,
+			LogTerm: last.Term, Index: last.Index, Entries: first.Entries[sent.entries:],
+		}
+		p.stream = slices.Insert(p.stream, 1, rest)
+		p.streamBytes += entryBytes(rest)
+		p.unanswered.entries = len(first.Entries)
+	}
+	first.Entries = nil
+}
