@@ -66,3 +66,9 @@ With those cured, we ask again.
 At `191865c2` the set-up again took all of its 110 s, and 42 machines of four other regions had not finished when our limit of 330 s ended the run. That also lost its logs.
 
 What keeps a region collapsed? It takes regions of many cells at this density, which one machine cannot hold, but not eight of them. We ask four regions of 200 sites on 28 machines of eight cores, and keep each machine's counters.
+
+That was [congestion](full-links.md): a machine's link carries about 350 Mbit/s, and the calm took two thirds of it.
+
+## The usual fleet again
+
+The burst, the standbys and lossy links have all been reworked. Question 2 stands for that build: cells of 20 and of five, dark and cut off, with and without loss.
