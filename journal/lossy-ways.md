@@ -43,6 +43,9 @@ That is harsher than ours, whose waits have a cap. Of 1,000 owners in 35 s, half
 
 With links that are down for 2 s in every 3, the rule for silences took 9 late owners of 500 to none. With 3 s in every 4 it took 27 to 15.
 
+On real processes `slow-lossy-region-writes-on` then passed 9 runs of 9, and `stuttering-leader-excuses-lossy-owner` 5 of 5. The latter had failed on a swamped machine, and still could.
+`flapping-region-writes-on` took 19.5 s once before the rule for silences, and passed 6 runs after it.
+
 ## What failed
 
 - *Telling the next node only how long the session has been blocked.* The true moment creeps on while the session stays blocked, so the next node both ended it early and took it for one that had outlived an outage.

@@ -8,7 +8,7 @@ A full machine used to evict healthy owners: see [the cure](patience-of-the-crow
 |---|---|---|
 | `failover/heavy-loss-keeps-leases`, `slow-lossy-region-writes-on` | 16 to 18 s without a write | [Late answers revived owners](lossy-ways.md) |
 | `failover/slow-disks-keep-late-owner` | Up to 19.8 s | [The kernel broke working connections](bug-slow-disks-keep-late-owner.md) |
-| `moves/idle-check-meets-move` | One owner of 600 evicted, on crowded cores | Not known |
+| `moves/idle-check-meets-move` | One owner of 600 evicted, on crowded cores | Not known. Seven traced runs passed, most on crowded cores |
 
 ## Slow elections
 
@@ -40,3 +40,5 @@ Of 5,000 seeds of the simulator, 11 failed at `d028d2db`. Ten ended an owner tha
 
 After both changes 2 failed. In each, two sponsors and the leader had missed the owner in turn.
 We also tried to have a cell that hears all its voters wait as long as it had been down. It saved no seed, and is not in.
+
+With retractions and quicker pre-votes, 1 failed. After an outage, every voter had installed a snapshot, and so assumed a new permit. The grant took just over 15 s.
