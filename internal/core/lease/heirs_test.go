@@ -303,3 +303,20 @@ func TestNamesakesDoNotKeepAHandedRecordFromOthers(t *testing.T) {
 		require.Equal(t, "e@site", c.read("h/a").Owner, name)
 	}
 }
+
+func TestASurveyCountsASilentOwnersPlainRecordsWithoutVisitingThem(t *testing.T) {
+	const records = 4 * fewRecords
+	c := newCell(t)
+	for i := range records {
+		c.ok(acquire(1, fmt.Sprint("h/", i)))
+	}
+	c.Unheard = func(SessionID) time.Duration { return expectAfter }
+	stats := c.stats()
+	c.TakeEffort()
+	c.State.survey(nil, stats)
+	require.Less(t, c.TakeEffort(), fewRecords*scannedEffort)
+	waiting := stats.Pools[0].Waiting
+	require.Len(t, waiting, 1)
+	require.True(t, waiting[0].Expected)
+	require.EqualValues(t, records, waiting[0].Count*waiting[0].Size)
+}

@@ -14,6 +14,9 @@ import (
 // Whoever may hold them has enough to do until the next.
 const maxSurveyed = 32 * DealRecords
 
+// A silent session with more records than this is judged by one, if nothing tells them apart.
+const fewRecords = 128
+
 // A session is expected to expire once it has been silent for expectAfter, which is past the default TTL.
 // If it is still attached after expectUntil, other voters hear it.
 const expectAfter, expectUntil = 2 * time.Second, limits.MaximumTTL + 5*time.Second
@@ -79,8 +82,8 @@ type tally struct {
 
 func newTally(cuts stretches) *tally { return &tally{cuts: cuts, kinds: map[string]*wire.Stats_Lots{}} }
 
-// add takes a lot in key order.
-func (t *tally) add(lot []*record, expected bool) {
+// add takes a lot in key order, and returns its kind.
+func (t *tally) add(lot []*record, expected bool) *wire.Stats_Lots {
 	owned := !expected && slices.ContainsFunc(lot, (*record).held)
 	recalled := !expected && slices.ContainsFunc(lot, func(r *record) bool { return r.recalled })
 	t.name, t.keys = binary.AppendUvarint(t.name[:0], uint64(len(lot))), t.keys[:0]
@@ -104,6 +107,7 @@ func (t *tally) add(lot []*record, expected bool) {
 		t.kinds[string(t.name)], t.lots = kind, append(t.lots, kind)
 	}
 	kind.Count++
+	return kind
 }
 
 // survey adds to a cell's statistics the lots that need an heir.
@@ -134,8 +138,12 @@ func (s *State) survey(prefixes []string, stats *wire.Stats) {
 			})
 		}
 	}
+	alike := len(prefixes) == 0 && !s.hasBundles()
 	for _, c := range s.attached {
 		if !c.Draining && (c.held == 0 || !s.silent(c)) {
+			continue
+		}
+		if alike && s.tallyAtOnce(c, tallies) {
 			continue
 		}
 		singles = 0
@@ -151,6 +159,30 @@ func (s *State) survey(prefixes []string, stats *wire.Stats) {
 	for _, pool := range stats.Pools {
 		pool.Waiting = tallies[pool.Name].lots
 	}
+}
+
+func (s *State) hasBundles() bool {
+	for _, h := range s.homes {
+		if len(h.bundles) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// tallyAtOnce counts a silent session's records without visiting them, and reports whether it could. In a congested cell
+// most sessions seem silent, and each surveyor asks every second. Records with waiters then count too, which only asks for more room.
+func (s *State) tallyAtOnce(c *session, tallies map[string]*tally) bool {
+	if c.Draining || c.held <= fewRecords {
+		return false
+	}
+	newest, _ := c.records.Max()
+	lot := []*record{newest}
+	if newest.pool == "" || newest.pool != c.Controller.Pool || !s.needsRoom(c, lot) {
+		return false
+	}
+	tallies[newest.pool].add(lot, true).Count += uint32(min(c.held, maxSurveyed) - 1)
+	return true
 }
 
 // leavingLot lists, in key order, what will reach the next owner together with a held record.

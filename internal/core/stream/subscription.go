@@ -116,6 +116,9 @@ func (c *Caller) forsaken(u *Subscription) bool {
 		return nudged && !u.renewedAt.Before(u.nudgedAt) && c.reached(v.lateAt(u.renewedAt))
 	case !c.reached(v.lateAt(u.askedAt)):
 		return false
+	case !c.reached(v.pushedAt.Add(bulkPatience)):
+		// Its pages may be queued behind those of the node's other sessions.
+		return false
 	case !nudged:
 		return v.silent(c.now) || v.way() != u.via
 	}

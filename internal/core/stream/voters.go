@@ -34,6 +34,8 @@ type voter struct {
 	askedAt, pingedAt, proxiedAt time.Time
 	// missedAt is when another replica last said that it does not hear this one either.
 	heardAt, missedAt time.Time
+	// pushedAt is when a page last came from it, for any of the node's subscriptions.
+	pushedAt time.Time
 	// heardLeaderAt is when this replica, by its last status, had last heard the leader.
 	heardLeaderAt time.Time
 	// holdID names the replica's latest hold, which is over by holdUntil.
@@ -197,6 +199,9 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	v := g.voter(site)
 	if v == nil {
 		return news
+	}
+	if len(reply.Next) > 0 {
+		v.pushedAt = now
 	}
 	if reply.Status != nil && reply.Leader != "" {
 		v.heardLeaderAt = now.Add(-v.roundTrip / 2)
