@@ -1,5 +1,7 @@
 # Spreading the burst
 
+[A later design](first-writes-to-all.md) moved work to the heirs instead.
+
 ## The problem
 
 With cells of 20 sites the write gap at p99 was 3.1 s on nodes with 15% of a core, and 4.3 s at 100 Mbit/s. The expiry commits near its floor. The rest is 14 MB passing through three voters.
