@@ -313,7 +313,7 @@ func TestASurveyCountsASilentOwnersPlainRecordsWithoutVisitingThem(t *testing.T)
 	c.Unheard = func(SessionID) time.Duration { return expectAfter }
 	stats := c.stats()
 	c.TakeEffort()
-	c.State.survey(nil, stats)
+	c.survey(nil, stats)
 	require.Less(t, c.TakeEffort(), fewRecords*scannedEffort)
 	waiting := stats.Pools[0].Waiting
 	require.Len(t, waiting, 1)
