@@ -88,6 +88,21 @@ Full cells now pay 0.2 s for the loss, which is the floor above. Their target of
 At 100 Mbit/s the gap is no worse. Other records' stalls were 1.44, 1.06 and 0.52 s before, and 0.56, 3.33 and 0.72 after. The nodes use about 8% more there, likely because a queue's overflow passes for loss for a while.
 With cells of five at that rate, the gap was 2.60, 2.57 and 2.72 s before, and 2.51, 2.62 and 2.80 after.
 
+Later, heirs came to send their first writes to all surviving voters. In turn again:
+
+| Write gap p99, s | Without that (`70d3544c`; the first run's host was starved) | With it (`661940b4`) |
+|---|---|---|
+| Full cells, 1% loss | 3.43, 2.34, 2.17 | 2.20, 2.25, 2.31 |
+| Small fleet, 1% loss | 3.47, 2.74, 3.00 | 3.24, 3.35, 3.42 |
+
+**The small fleet still misses its target.** Its slowest values arrive at 2.5 to 3.1 s, about a second after the expiry, and we have not found why. A third of that fleet does not show it.
+An heir's connection to the far voter also has no spares, and a window of 384 KB for about 600 KB.
+
+## Blips
+
+Two runs of `drill blips --regions 5` for 150 s, one with loss inside regions too, had no doubt and moved nothing. A longer one showed neither for 12 minutes.
+We then ran 140 other nodes on its three cores. Leases fell into doubt, one healthy owner of 200 records was evicted just after an election, and we stopped the run.
+
 ## Wrong guesses
 
 - One early run on one machine showed the timeout halving a calm write's delay. The separate machines did not. There, and in later local runs, the write beat had widened, which hides any such gain.
