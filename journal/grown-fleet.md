@@ -108,4 +108,4 @@ With ten controllers a site, the scene of `cases/overload/squeeze` did recover: 
 
 By reading, a session can cause its own eviction here. After 5 s without an answer it ends its stream of renewals, which a slow node would still have read, and is renewed nowhere until it has been opened again.
 We tried three changes together: it stays unless a neighbour is prompt, has at most three lone renewals under way, and looks for a node less often as a move drags on.
-The one run collapsed too, but shared its cores with much other work, so it shows nothing. They are not kept.
+The one run collapsed too, but shared its cores with much other work, so it shows nothing. [A second attempt](asking-once.md) counted the calls first, and also made attachments cheaper.

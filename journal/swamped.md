@@ -26,7 +26,7 @@ With a fifth taken, 89% was saved with the write beat, and 51% before it, one ru
 
 ## It is not cured
 
-With all four steps, `squeeze` saved 100, 100, 100, **20 and 17%** afterwards in five runs in a row, with no eviction.
+[A later page](asking-once.md) has the causes. With all four steps, `squeeze` saved 100, 100, 100, **20 and 17%** afterwards in five runs in a row, with no eviction.
 
 The reference drill on a quiet machine, in turn, stopped after 105 s. Only one run reached its verdict, so these are records inherited beyond the 130,000 that were due.
 

@@ -10,6 +10,8 @@ const (
 	// leastRamp is the weight that a ramp begins with. A read counts for as much, so one is then under way at a time.
 	leastRamp  = 48 << 10
 	readWeight = leastRamp
+	// A write from a backlog needs so many times the last answer's time left, since the next may be slower still.
+	answerMargin = 3
 )
 
 // ramp keeps a backlog of routine work at the node, where it costs nothing to drop, and away from a leader that is new or
@@ -43,6 +45,18 @@ func (c *Caller) swamps(g *groupState, sentAt time.Time) bool {
 	return c.now.Sub(sentAt) > lapseAfter && c.now.Sub(g.starvedAt) < starvedFor
 }
 
+// swampedBy is swamps for a frame. One that has come through the ramp gets twice the time: on a full machine an answer takes
+// seconds however little is asked. At 48 KiB in each 2 s, a site would save under its usual writes, and its backlog would never end.
+func (c *Caller) swampedBy(g *groupState, f *frame) bool {
+	if g.stream.ramp.limit > 0 {
+		return c.swamps(g, f.sentAt.Add(lapseAfter))
+	}
+	return c.swamps(g, f.sentAt)
+}
+
+// Behind reports whether the node's routine writes have lately waited for a starved leader.
+func (c *Caller) Behind() bool { return c.now.Sub(c.behindAt) < starvedFor }
+
 // tooLate reports whether a write at the head of a backlog should be dropped, so that those behind it can meet their deadlines.
 func (c *Caller) tooLate(g *groupState, op *Operation) bool {
 	s := &g.stream
@@ -53,7 +67,7 @@ func (c *Caller) tooLate(g *groupState, op *Operation) bool {
 		return true
 	}
 	behindRamp := op.class >= modest && s.ramp.limit > 0 && g.queue.weight > s.ramp.limit
-	return behindRamp && op.Deadline.Sub(c.now) < max(s.ramp.took, c.now.Sub(op.submittedAt))
+	return behindRamp && op.Deadline.Sub(c.now) < max(answerMargin*s.ramp.took, c.now.Sub(op.submittedAt))
 }
 
 // ramped reports whether a call is a read that waits for no news, and so goes through its group's ramp.

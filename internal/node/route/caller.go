@@ -121,6 +121,12 @@ func (c *Caller) runErrands(errands []func()) {
 	}
 }
 
+// Behind is [stream.Caller.Behind].
+func (c *Caller) Behind() (behind bool) {
+	c.with(func() { behind = c.core.Behind() })
+	return behind
+}
+
 // Table is the table that the caller routes by.
 func (c *Caller) Table() *Table { return c.config.Table }
 

@@ -63,6 +63,28 @@ func TestAStarvedLeaderThatIsLateGetsOneReadAtATimeUntilItCatchesUp(t *testing.T
 	})
 }
 
+func TestAStarvedLeaderThatIsSecondsLateStillGetsASitesUsualWrites(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.change(func() { f.starved = true })
+		require.NoError(t, f.write(1).err)
+		require.False(t, f.Behind())
+		f.change(func() { f.delay = 2500 * time.Millisecond })
+		var outcomes []<-chan outcome
+		for i := range uint64(2000) {
+			op, done := write(i+2, 0, make([]byte, 1024))
+			f.Submit(op)
+			outcomes = append(outcomes, done)
+			time.Sleep(time.Second / 33)
+		}
+		require.True(t, f.Behind())
+		for _, done := range outcomes {
+			require.NoError(t, (<-done).err)
+		}
+		time.Sleep(10 * time.Second)
+		require.False(t, f.Behind())
+	})
+}
+
 func TestANewLeaderGetsABacklogByDegrees(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		require.NoError(t, f.write(1).err)

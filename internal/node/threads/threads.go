@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -22,6 +23,8 @@ const (
 	// A process that uses more than this share of one core is busy, and stays wide for this long.
 	busyShare = 0.4
 	wideFor   = 3 * time.Second
+	// swampedThreads is the least that a wide node has while it is swamped.
+	swampedThreads = 6
 )
 
 var (
@@ -34,15 +37,29 @@ var (
 
 // Govern sets the number of threads until ctx ends. The number at the call is the most that it uses.
 // A process calls it or GovernNode once.
-func Govern(ctx context.Context) { govern(ctx, func() bool { return true }) }
+func Govern(ctx context.Context) {
+	govern(ctx, func() bool { return true }, func(most int, _ strain.Reading) int { return most })
+}
 
 // GovernNode is Govern for a process that others wait for only while it calls Serve.
-func GovernNode(ctx context.Context) { govern(ctx, func() bool { return served.Swap(false) }) }
+func GovernNode(ctx context.Context) {
+	govern(ctx, func() bool { return served.Swap(false) }, nodeWidth)
+}
 
 // Serve says that the process is working for other sites.
 func Serve() { served.Store(true) }
 
-func govern(ctx context.Context, awaited func() bool) {
+// nodeWidth may exceed the cores, unless the node was given fewer.
+// A full machine shares its time among threads, and stops each for long. With few, a replica
+// that a whole cell waits for would stand in line behind every call of the node's own clients.
+func nodeWidth(most int, now strain.Reading) int {
+	if now.Swamped() && most >= runtime.NumCPU() {
+		return max(most, swampedThreads)
+	}
+	return most
+}
+
+func govern(ctx context.Context, awaited func() bool, width func(most int, now strain.Reading) int) {
 	most := runtime.GOMAXPROCS(1)
 	defer runtime.GOMAXPROCS(most)
 	timer := time.NewTimer(sleep.ToBeat(period))
@@ -56,7 +73,7 @@ func govern(ctx context.Context, awaited func() bool) {
 			return
 		case <-widen:
 			wideUntil = time.Now().Add(wideFor)
-			runtime.GOMAXPROCS(most)
+			runtime.GOMAXPROCS(width(most, Strain()))
 		case due := <-timer.C:
 			timer.Reset(sleep.ToBeat(period))
 			before, beforeAt := used, usedAt
