@@ -24,6 +24,7 @@ The first four are one rule: a late node is asked once, and waited for. It repla
 | The first four | 57 to 146 | 0 to 9 | 0 to 6 | Acquired all and failed over. Saved a quarter of its writes 15 s after the return |
 | The same, with 30,000 records and 20 s of calm | | | | Fell to half in the calm |
 | With the next two | 9 to 170 | | | Saved all in the calm and after the return. The failover took 15.6 s, beside 1,600 reads a second from scouts |
+| All of this page, at full size | Up to 250 | | | **Passed**, and saved all from 5 s after the return. The gap was 6.7 s. 935 writes failed, and there were 320,000 doubts |
 
 ## The squeeze
 
@@ -37,12 +38,14 @@ Meanwhile the nodes without a replica were punctual, shed nothing, and used more
 | Six threads for a swamped voter | 76, 100, 60, 70 |
 | Two threads, and 192 KiB in place of 48 | 68 |
 | And a node sheds search while its writes wait for a starved leader | 99, 100, **42**. Leaders then spent 10 s on writes that had expired |
-| 48 KiB again, but a stream in its ramp may grow while answers take under 3 s. A waiting write needs three answers' time left | LANE0 |
-| The same with six threads, as it is now | LANEP |
+| 48 KiB again, but a stream in its ramp may grow while answers take under 3 s. A waiting write needs three answers' time left | 100, 99, 99, 93, 97 |
+| The same with six threads, as it is now | 100, 100, 100, 100, 91 |
+
+The case fits its ballast to the machine. With a fixed 8%, which left nodes waiting for a core 34 to 116% of the time, a build between the third and the fourth row saved 38, 72, 88 and 99%.
 
 ### While half is taken
 
-The target is 25% of the writes. The last two rows above saved DURING0 and DURINGP. **So it is met only now and then.**
+The target is 25% of the writes. The last two rows above saved 3, 7, 7, 10 and 4%, and 7, 21, 40, 25 and 8%. **So it is met only now and then.**
 The load and the router keep 40% of what is left. A write then passes some 15 goroutines, and by arithmetic each waits 0.3 to 0.7 s for a core. These were rough switches, for swamped nodes only:
 
 | | % saved |
@@ -56,7 +59,7 @@ The load and the router keep 40% of what is left. A write then passes some 15 go
 | Six, and slices of 100 ms for all threads; for the monitor; for nodes without a cell | 6; 18; 11 |
 | Those three with eight times the ramp | 10; 13; 26 |
 
-Only the threads are kept. The monitor is a sixth of a starved node's time, and is the next thing to try.
+Only the threads are kept; `experiments/swamped-scheduling.patch` has the switches for the scheduler and the ramp. The monitor is a sixth of a starved node's time, and is the next thing to try.
 
 ### The excuse for swamped cells stays
 
