@@ -102,6 +102,7 @@ An heir's connection to the far voter also has no spares, and a window of 384 KB
 
 Two runs of `drill blips --regions 5` for 150 s, one with loss inside regions too, had no doubt and moved nothing. A longer one showed neither for 12 minutes.
 We then ran 140 other nodes on its three cores. Leases fell into doubt, one healthy owner of 200 records was evicted just after an election, and we stopped the run.
+A run of 20 minutes without such company, at about `661940b4`, had 441 blips, no doubt, no failed write and no false failover.
 
 ## Wrong guesses
 
