@@ -72,3 +72,21 @@ That was [congestion](full-links.md): a machine's link carries about 350 Mbit/s,
 ## The usual fleet again
 
 The burst, the standbys and lossy links have all been reworked. Question 2 stands for that build: cells of 20 and of five, dark and cut off, with and without loss.
+
+These machines' hosts withheld an eighth of their time, and half of some machines'. The runs are in their order. The second was profiled.
+
+| Build | Fault | Sites a cell | Write gap p50 / p99 / longest, s | Stall p99, s | Doubts | Nodes' cores |
+|---|---|---|---|---|---|---|
+| `73f16ada` | Dark | 20 | 2.58 / 5.82 / 5.91 | 0.61 | 9,889 | 115 |
+| `73f16ada` | Dark | 5 | 2.32 / 9.46 / 12.5 | 1.19 | 21,373 | 140 |
+| 0.5.0 | Dark | 20 | 2.98 / 11.9 / 12.1 | 1.58 | 736,879 | 113 |
+| `73f16ada` | Cut off | 20 | 2.34 / 4.37 / 8.13 | 1.28 | 20,086 | 118 |
+
+None had a violation or a false failover, and small cells no longer collapse. But **the new build's three runs count as failed**, since starved nodes refused 13 to 21 searches in the calm. We did not try loss on such machines.
+
+Small cells stay off. They cost a fifth more, and 260 writes failed. In 18 of their 40 cells some owner was ended only after 5.6 to 9.8 s, which fits the patience and the permits without supports that stalls bring.
+In the calm, nodes still counted 12,000 handshakes a second. We suspect handoffs: each to a new cell has three sponsors agree on keys with five voters.
+
+## Small machines and full links again
+
+We ask question 1 of the same build, with and without loss. Beside it, two fleets of 800 grown sites ask whether the [rule for full links](full-links.md) ends the collapse on 28 machines of eight cores, and whether twice the links are enough.
