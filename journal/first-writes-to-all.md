@@ -111,6 +111,15 @@ Its traffic ended before the copies did, and the full drill's stalls are still o
 - We expected reading in runs to make reading ahead nearly free. It fell from 50 to 35 ms: the rest is the store's blocks, in fresh memory.
 - Heirs that chose a near voter by lot ended mostly at the leader. We think that the other had passed for unfit during the election. They now stay with a voter that their place in the region names.
 
+## On congested links
+
+A collapsed fleet sent 125 MB/s of replies and received 78. A subscription left its replica after 3 s without a page of its own, although pages for its node's other sessions were arriving, and had its window sent again.
+It now stays while any come. Most sessions also seemed silent there, and each survey visited all their records, which cost as much as applying the log. Plain records are now counted at once. Neither change has been timed.
+
 ## Not solved
+
+With cells of five, 180 sites and 1% loss inside regions too, a build with this design took 3.24, 3.35 and 3.42 s, where one from just before took 2.74 and 3.00. Other changes lie between the two.
+With 34 sites and only this design switched, tails were 0.85, 0.79 and 0.84 s with it, and 0.74, 0.97 and 0.80 without. Shared values made no difference either. So the cause is unknown. A commit now
+waits for the slowest heir's copies, and that may tell only among more cells.
 
 Where links are congested, leaders still give way in turn: 381 times in one collapsed run. The load lengthens each leader's round trips, just as a bad link would.
