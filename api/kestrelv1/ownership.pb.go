@@ -795,7 +795,9 @@ type RenewRequest struct {
 	// The echo for a page's `check_bytes` has not come back. The session inherits only what no other can.
 	Narrow bool `protobuf:"varint,130,opt,name=narrow,proto3" json:"narrow,omitempty"`
 	// What remains of the last `time_left_ms` from the session's own node, if that was not zero.
-	TimeLeftMs    int32 `protobuf:"zigzag32,131,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
+	TimeLeftMs int32 `protobuf:"zigzag32,131,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
+	// In the first renewal after a move: for how much longer the session believes in all its leases.
+	BelievesMs    uint32 `protobuf:"varint,132,opt,name=believes_ms,json=believesMs,proto3" json:"believes_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *RenewRequest) GetNarrow() bool {
 func (x *RenewRequest) GetTimeLeftMs() int32 {
 	if x != nil {
 		return x.TimeLeftMs
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetBelievesMs() uint32 {
+	if x != nil {
+		return x.BelievesMs
 	}
 	return 0
 }
@@ -4376,7 +4385,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\freadable_key\x18\a \x01(\tR\vreadableKey\x12\x19\n" +
 	"\bown_site\x18\b \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\t \x01(\tR\n" +
-	"ownAddress\"\x86\x02\n" +
+	"ownAddress\"\xa8\x02\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -4388,7 +4397,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04echo\x18\x18 \x01(\fR\x04echo\x12\x17\n" +
 	"\x06narrow\x18\x82\x01 \x01(\bR\x06narrow\x12!\n" +
 	"\ftime_left_ms\x18\x83\x01 \x01(\x11R\n" +
-	"timeLeftMs\"\xba\x03\n" +
+	"timeLeftMs\x12 \n" +
+	"\vbelieves_ms\x18\x84\x01 \x01(\rR\n" +
+	"believesMs\"\xba\x03\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
 	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12\x19\n" +

@@ -483,6 +483,13 @@ func (m *RenewRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BelievesMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BelievesMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TimeLeftMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.TimeLeftMs)<<1)^uint32((m.TimeLeftMs>>31))))
 		i--
@@ -3921,6 +3928,9 @@ func (m *RenewRequest) SizeVT() (n int) {
 	if m.TimeLeftMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.TimeLeftMs))
 	}
+	if m.BelievesMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BelievesMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6645,6 +6655,25 @@ func (m *RenewRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.TimeLeftMs = v
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BelievesMs", wireType)
+			}
+			m.BelievesMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BelievesMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15710,6 +15739,25 @@ func (m *RenewRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.TimeLeftMs = v
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BelievesMs", wireType)
+			}
+			m.BelievesMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BelievesMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -255,6 +255,8 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 // An owner gives up its writes when it falls into doubt or moves. On a lossy way, late answers could so revive it for ever,
 // and it would see no write saved. There a session must have worked: it has believed since before anything that now waits
 // was sent, and so has had its earlier writes answered. If the wait began at 0 s, it may ask for up to 11 s.
+//
+// One that has too little left to believe can show no work. A prompt answer will do for that once the way mends.
 func (l *link) answered(now time.Duration, asked *held, index uint64) {
 	s := l.session
 	isNew := l.answeredAt == Never && l.arrivedAt == Never
@@ -262,7 +264,7 @@ func (l *link) answered(now time.Duration, asked *held, index uint64) {
 	switch {
 	case s.guest:
 		l.workBy = min(asked.since+trialTime, s.broughtBy)
-	case worked || !l.lossy():
+	case worked || !l.lossy() || l.panel.mends(now) && now-asked.since < touchGap:
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
 	case isNew || l.outlives(asked.sentAt):
 		l.workBy = max(l.workBy, now+permitTime-touchEvery)
@@ -277,6 +279,9 @@ func (l *link) outlives(at time.Duration) bool { return at > l.workBy+2*touchGap
 // believes allows for what the controller takes off its deadline, and as much again.
 func (l *link) believes(now time.Duration) bool {
 	ttl := l.session.ttl
+	if now < l.session.broughtBelief {
+		return true
+	}
 	return l.confirmed.sequence > 0 && now < l.confirmed.at+ttl-2*ttl/driftShare
 }
 

@@ -3,6 +3,7 @@ package permit
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,4 +153,29 @@ func TestAnOwnerWhoseWritesAreOvertakenInTheWorstWeatherStillGoesLate(t *testing
 	}
 	require.Greater(t, worst, 15*time.Second, "the known issue is gone")
 	require.Less(t, worst, 17*time.Second)
+}
+
+func TestALongTTLThatMovesOnALossyWayWorksOnTheBeliefThatItBrings(t *testing.T) {
+	s := newStage(t)
+	for _, command := range []string{"start 10s", "run 3s", "lossy", "run 10s", "cut node cell", "run 4s"} {
+		s.play(strings.Fields(command))
+	}
+	(&weather{stage: s}).move()
+	s.run(period)
+	clear(s.delays)
+	s.run(20 * time.Second)
+	require.False(t, s.ended, &s.story)
+	require.True(t, s.believes, &s.story)
+}
+
+// Whenever the cell comes back, even with the session's time just up, the node must find that the loss is over.
+// A touch is due 1.4 s into the cut, so after a longer one the cell rightly ends the session at once.
+func TestAnOwnerOutlivesAnOutageThatEndsWithHeavyLoss(t *testing.T) {
+	for outage := 3 * time.Second; outage <= 1400*time.Millisecond+settleTime; outage += period / 2 {
+		s := newStage(t)
+		for _, command := range []string{"start 1.7s", "run 5s", "lossy", "cut node cell", "run " + outage.String(), "cell leaderless", "run 3.5s", "heal", "cell serves", "run 20s"} {
+			s.play(strings.Fields(command))
+		}
+		require.False(t, s.ended, "after %v\n%s", outage, &s.story)
+	}
 }

@@ -27,6 +27,8 @@ type session struct {
 	provenAt time.Duration
 	// broughtBy is the workBy that the newest brings from another node, or Never.
 	broughtBy time.Duration
+	// broughtBelief is until when it believes on the word of the node that it came from.
+	broughtBelief time.Duration
 	// narrow is what the newest says of large packets.
 	narrow bool
 	// stuck says that it is blocked by this node's narrow links.
@@ -83,12 +85,15 @@ func (s *session) newest() renewal {
 }
 
 // arrive notes a session that comes from another node. No move starts its time anew.
+//
+// With a TTL of 10 s and 8 s left, this node can confirm no renewal. The session works on the belief that it brings.
 func (s *session) arrive(now time.Duration, sequence uint64, blocked Blockage) {
 	s.broughtBy = Never
 	if blocked.Left != 0 {
 		s.broughtBy = now + min(blocked.Left, lengthFor(s.ttl))
 	}
 	if len(s.renewals) == 0 && sequence > 1 || s.guest && !blocked.Guest {
+		s.broughtBelief = now + min(blocked.Believes, s.ttl)
 		for _, l := range s.links {
 			l.arrivedAt = now
 			l.answeredAt = Never
@@ -135,6 +140,17 @@ func middle[T cmp.Ordered](a, b, c T) T { return max(min(a, b), min(max(a, b), c
 
 // waited is the age of the oldest renewal that two of the panel have not answered.
 func (p *panel) waited(now time.Duration) time.Duration { return now - min(p.askedAt, now) }
+
+// mends reports whether two of the panel's lanes have lost nothing for 1.6 s, and still answer.
+func (p *panel) mends(now time.Duration) bool {
+	sound := 0
+	for _, b := range p.backings {
+		if b.lane.run >= longRun/2 && now-b.lane.heardAt < 2*period {
+			sound++
+		}
+	}
+	return sound >= 2
+}
 
 // assess says whether the panel can be relied on. With the default TTL it cannot after 0.7 s without an answer: a touch
 // then has 0.45 s to come before the withdrawals, and 0.65 s to be answered before the controller is in doubt.

@@ -17,6 +17,7 @@ func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Bloc
 	blocked.Guest = s.guest.Load()
 	blocked.Narrow = renewal.Narrow
 	blocked.Left = time.Duration(renewal.TimeLeftMs) * time.Millisecond
+	blocked.Believes = time.Duration(renewal.BelievesMs) * time.Millisecond
 	switch named := len(renewal.BlockedCells); {
 	case renewal.Stalled:
 		blocked.Everywhere = true
