@@ -39,13 +39,13 @@ Meanwhile the nodes without a replica were punctual, shed nothing, and used more
 | Two threads, and 192 KiB in place of 48 | 68 |
 | And a node sheds search while its writes wait for a starved leader | 99, 100, **42**. Leaders then spent 10 s on writes that had expired |
 | 48 KiB again, but a stream in its ramp may grow while answers take under 3 s. A waiting write needs three answers' time left | 100, 99, 99, 93, 97 |
-| The same with six threads, as it is now | 100, 100, 100, 100, 91 |
+| The same with six threads, as it is now | 100, 100, 100, 100, 91. Five more: 100, 99, 100, 99, 91 |
 
 The case fits its ballast to the machine. With a fixed 8%, which left nodes waiting for a core 34 to 116% of the time, a build between the third and the fourth row saved 38, 72, 88 and 99%.
 
 ### While half is taken
 
-The target is 25% of the writes. The last two rows above saved 3, 7, 7, 10 and 4%, and 7, 21, 40, 25 and 8%. **So it is met only now and then.**
+The target is 25% of the writes. The last two rows above saved 3, 7, 7, 10 and 4%, and 7, 21, 40, 25, 8, 8, 18, 12, 16 and 6%. **So it is met only now and then.**
 The load and the router keep 40% of what is left. A write then passes some 15 goroutines, and by arithmetic each waits 0.3 to 0.7 s for a core. These were rough switches, for swamped nodes only:
 
 | | % saved |
@@ -79,7 +79,7 @@ A profile of 200 sessions in about 12 cells each showed no one cost. Some fiftee
 
 The rests gave the same traces in 60 seeds of the simulator, before touches between renewals were limited to the cells that have changed.
 `BenchmarkAttachment` fell from 2.6 to 1.0 µs a second, and `BenchmarkScatteredArrival` from 2.2 to 0.15 ms. Side by side, that fleet's nodes used 0.65 of a core where they had used 0.79.
-That includes other work of the same hour, on the cells' judging and the third sponsor.
+That includes other work of the same hour, on the cells' judging and the third sponsor. An attempt to measure what remains, against a fleet with nothing scattered, drowned in noise.
 
 One confirmation for all cells with the same supports would take the rest of the loops out. Each cell's own would say for how long its permit lasts, so that no order between the two is needed.
 We did not build it: by the profile it would gain a tenth of the old cost, and it changes the rule by which an owner believes. Surveys still visit every session of a cell, which costs more.
@@ -87,5 +87,10 @@ We did not build it: by the profile it would gain a tenth of the old cost, and i
 ## One bad site
 
 `slow-sites`, `stuttering-sites` and `starved-sites` kept bystanders within 1.83, 1.47 and 1.49 times the calm's p99. They shared two cores, so the write beat had widened that p99 to 0.3 to 0.4 s.
+
+`late-answers` sent 0.84 times the calm's messages. `overload` saved 90, 86 and 100% of its peak, with bystanders at 2.4 to 2.8 times their p99.
+
+Those two had first shared two cores with some cases. `late-answers` then had 4,000 doubts, `overload` saved 47% in one step, and `clients/orderly-stop-of-crowded-node` failed, with 246 of 1,000 leases not resumed.
+That was not traced. Alone it passed on four cores and on two.
 
 `memory-cap` failed on two cores and a busy disk. Two restarted voters took over 30 s for a copy, and had not caught up 40 s later. Their starved leader then gave way, and the next had kept no log for them, so they began again.
