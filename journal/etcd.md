@@ -152,3 +152,18 @@ Writes per core-second in the same runs, on 20 cores, with `kestrel bench growth
 | Batched | 6,430, 7,015, 9,831 | 26,466, 24,620, 25,513 | 4.1, 3.5, **2.6** |
 
 etcd's batched figure varies widely, and its best ever, 12,803, would make the ratio 2.
+
+## With permits
+
+At `2e7ed457` we ran three rounds in turn on 32 cores. In the last two the host withheld about nine cores: etcd's hand-made recipe deposed healthy sites before the fault, and Kestrel's drill did not end in the 90 s that we gave it.
+
+| The first round | Grant gap p99, s | Write gap p50 / p99, s | Single; batched writes a core-second |
+|---|---|---|---|
+| Lease recipe | 7.25 | 6.27 / 7.37 | |
+| Hand-made | 1.74 | 2.73 / 4.56 | 3,270; 5,595 |
+| Kestrel | 1.89 | 2.01 / 2.20 | 12,693; 24,648 |
+
+That is 0.48 of the hand-made recipe, but of its slowest run on an idle machine. **The aims of 1.8 s and of five times etcd's writes are both missed.** In the other rounds Kestrel made 9,535 and 9,091 single writes a core-second.
+A saturated cell's profile is flat too: applying 17%, system calls 17%, checkpoints 14%, allocation and collection 16%.
+
+Most of `kestrel bench operations` took longer than on 0.4.0, which ran on another machine. Searches in a row now take 10 ms each, which is the least time between a node's questions for the time.

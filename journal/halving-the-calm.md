@@ -56,6 +56,8 @@ that ran to its end is listed, and 3% is noise. Those marked * shared a crowded 
 | Doubts | 337,350; 1,294,800; 1,300 | 0 |
 | Verdict | Failed, failed, passed | Passed |
 
+With the beat off, and no search, 60 nodes of 0.5.0 used 1,008 and the new ones 1,016. **So nearly all the gain is the beat's, and a machine with time to spare has none.**
+
 We think that a miss which one function no longer takes mostly falls to the next.
 
 ### Huge pages
@@ -67,6 +69,7 @@ They are the one change that makes every miss cheaper. [An earlier trial](calm-c
 | Join the heap and the program, before measuring | 755 → 682*; 759 → 676 | 10 to 13 MB more for each small node |
 | Only the program | 723 → 704 | 5 MB more resident |
 | Ask for them in advance, on a heap grown to 256 MB | 672 → 662 | Small heaps lose them again, and a fault may wait for compaction |
+| Join the program and fuller blocks, for 10 ms in every 2 s | 864 → 830* | It hardly got past the program |
 | Join blocks that are half resident, for up to 50 ms a second | 756 → 676 | 250 voters could take 12 cores at once |
 | The same, for 20 ms a second | 836 → 820 | The voters were still at it |
 | **For 40 ms, and then 1 ms a second** | Above | A voter takes minutes to get all its gain |
