@@ -166,4 +166,4 @@ At `2e7ed457` we ran three rounds in turn on 32 cores. In the last two the host 
 That is 0.48 of the hand-made recipe, but of its slowest run on an idle machine. **The aims of 1.8 s and of five times etcd's writes are both missed.** In the other rounds Kestrel made 9,535 and 9,091 single writes a core-second.
 A saturated cell's profile is flat too: applying 17%, system calls 17%, checkpoints 14%, allocation and collection 16%.
 
-Most of `kestrel bench operations` took longer than on 0.4.0, which ran on another machine. Searches in a row now take 10 ms each, which is the least time between a node's questions for the time.
+Most of `kestrel bench operations` took longer than on 0.4.0, which ran on another machine. Searches in a row now take 10 ms each, which is the least time between a node's questions for the time. One short pair with 0.5.0 showed no difference in those, in a put, or in 1,000 readers.
