@@ -10,10 +10,14 @@ import (
 
 // A full link carries each entry once. Raft repeats an unanswered probe at every heartbeat, and after a refusal sends
 // again all that was in flight. Behind a long queue those copies would leave room for nothing else, and keep it long.
-// So appends wait here and not in the connection, where a repeat can still take their place.
+// So appends wait here and not in the connection, where a repeat can still take their place. Pushes wait too, since
+// a subscriber that gives up on a late one asks another replica for it.
 
-// maxBacklogBytes is how much may wait in a peer's connections before its appends wait here.
-const maxBacklogBytes = 2 * maxAppendBytes
+// While more than maxBacklogBytes wait in a site's connections, the replica only looks again each backlogPeriod.
+const (
+	maxBacklogBytes = 2 * maxAppendBytes
+	backlogPeriod   = batchWindow / 4
+)
 
 // unanswered is the last large append that has left for a replica, until that answers for it.
 type unanswered struct {
@@ -28,7 +32,7 @@ func (u *unanswered) take(answer *raftpb.Message) {
 }
 
 func (r *Replica) backedUp(p *peer) bool {
-	return p.streamBytes > 0 && r.Network.Backlog(p.site) > maxBacklogBytes
+	return p.streamBytes > 0 && r.Network.Backlog(p.site, PathLog) > maxBacklogBytes
 }
 
 // awaitLink returns when to look again at a peer that is backed up. A former leader's appends are of no use.
@@ -39,7 +43,7 @@ func (r *Replica) awaitLink(p *peer) time.Duration {
 	if !r.hears(p) {
 		return r.now + TickPeriod
 	}
-	return r.now + batchWindow/4
+	return r.now + backlogPeriod
 }
 
 func entryBytes(message *raftpb.Message) (bytes int) {

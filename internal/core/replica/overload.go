@@ -42,8 +42,12 @@ func (r *Replica) takeTurns() time.Duration {
 			next.answer()
 		}
 	}
-	if t.spent = 0; len(t.waiting)+r.pushes.due.Len() == 0 {
-		return never
+	t.spent = 0
+	switch {
+	case len(t.waiting)+r.pushes.due.Len() > 0:
+		return r.now + time.Microsecond
+	case len(r.pushes.backedUp) > 0:
+		return r.pushes.retryAt
 	}
-	return r.now + time.Microsecond
+	return never
 }

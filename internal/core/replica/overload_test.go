@@ -28,7 +28,7 @@ var mebibyte = make([]byte, 1<<20)
 
 func (*loner) Send(string, Path, *wire.Envelope)           {}
 func (l *loner) Reply(_ string, _ Path, reply *wire.Reply) { l.outcomes[reply.Outcome]++ }
-func (*loner) Backlog(string) int                          { return 0 }
+func (*loner) Backlog(string, Path) int                    { return 0 }
 func (*loner) Warm(string, int)                            {}
 func (*loner) RegionOf(string) string                      { return "" }
 func (*loner) RoundTrip(_, _ string) time.Duration         { return 0 }

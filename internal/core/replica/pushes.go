@@ -25,6 +25,9 @@ type pushes struct {
 	byID    map[uint64]*subscription
 	// due may have news, or are owed an answer.
 	due deque.Deque[*subscription]
+	// backedUp are due again at retryAt.
+	backedUp []*subscription
+	retryAt  time.Duration
 }
 
 type subscription struct {
@@ -92,6 +95,13 @@ func (r *Replica) push(changed []string) {
 			p.check(u)
 		}
 	}
+	if r.now >= p.retryAt {
+		for _, u := range p.backedUp {
+			p.due.PushBack(u)
+		}
+		p.backedUp = nil
+		p.retryAt = r.now + backlogPeriod
+	}
 	for pushed := 0; p.due.Len() > 0 && pushed < answerBytesPerCycle; {
 		u := p.due.PopFront()
 		if u.due = false; u.ended {
@@ -100,6 +110,11 @@ func (r *Replica) push(changed []string) {
 		if !u.owed && r.leavesValues() {
 			p.end(u)
 			r.reply(u.caller, wire.Reply_BUSY, nil)
+			continue
+		}
+		if r.Network.Backlog(u.site, u.path) > maxBacklogBytes {
+			u.due = true
+			p.backedUp = append(p.backedUp, u)
 			continue
 		}
 		var answer []byte

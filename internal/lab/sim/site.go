@@ -196,7 +196,7 @@ func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
 func (s *site) Warm(_ string, bytes int) { s.warmed = max(s.warmed, bytes) }
 
 // Backlog implements replica.Network. Simulated links have no queues, so in some runs they only seem full, for 30 ms in 100.
-func (s *site) Backlog(string) int {
+func (s *site) Backlog(string, replica.Path) int {
 	if s.w.backsUp && s.w.now%(100*time.Millisecond) < 30*time.Millisecond {
 		return 1 << 30
 	}

@@ -33,7 +33,7 @@ type world struct {
 	editors     []*editor
 	// quiet stops controllers and operators from starting anything new.
 	quiet bool
-	// backsUp has appends wait for their links now and then.
+	// backsUp has appends and pushes wait for their links now and then.
 	backsUp bool
 	// era ends the faults of an earlier act, whose repairs must not disturb a later one.
 	era int

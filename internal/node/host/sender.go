@@ -49,8 +49,12 @@ func (s sender) Reply(to string, path replica.Path, reply *wire.Reply) {
 
 func (s sender) Warm(to string, bytes int) { s.host.Network.Warm(to, transport.LaneLog, bytes) }
 
-func (s sender) Backlog(to string) int {
-	return s.host.Network.Queued(to, transport.LaneLog) + s.host.Network.Queued(to, transport.LaneSpare)
+func (s sender) Backlog(to string, path replica.Path) int {
+	bytes := s.host.Network.Queued(to, lanes[path])
+	if path == replica.PathLog {
+		bytes += s.Backlog(to, replica.PathBurst)
+	}
+	return bytes
 }
 
 func (s sender) ToVoter(site string, envelope *wire.Envelope) {

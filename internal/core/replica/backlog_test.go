@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func appendOf(after, last uint64) *raftpb.Message {
+	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(2)), Term: new(uint64(3)), Index: &after}
+	for index := after + 1; index <= last; index++ {
+		message.Entries = append(message.Entries, &raftpb.Entry{Index: &index, Term: new(uint64(3)), Data: make([]byte, 99)})
+	}
+	return message
+}
+
+func (o *outbox) wait(messages ...*raftpb.Message) {
+	for _, message := range messages {
+		o.supersede(message)
+		o.stream = append(o.stream, message)
+		o.streamBytes += entryBytes(message)
+	}
+}
+
+// spans lists, for each waiting append, the index before it and its last.
+func (o *outbox) spans(t *testing.T) (spans [][2]uint64) {
+	entries := 0
+	for _, message := range o.stream {
+		spans = append(spans, [2]uint64{message.GetIndex(), message.GetIndex() + uint64(len(message.Entries))})
+		entries += len(message.Entries)
+	}
+	require.Equal(t, 100*entries, o.streamBytes)
+	return spans
+}
+
+func TestARepeatTakesThePlaceOfWaitingAppends(t *testing.T) {
+	var o outbox
+	o.wait(appendOf(10, 20), appendOf(20, 30), appendOf(30, 30), appendOf(30, 40))
+	require.Len(t, o.spans(t), 4)
+	o.wait(appendOf(20, 25))
+	require.Equal(t, [][2]uint64{{10, 20}, {20, 25}}, o.spans(t))
+}
+
+func TestARepeatedProbeLeavesOutWhatIsOnItsWay(t *testing.T) {
+	r, p := &Replica{}, &peer{}
+	send := func(message *raftpb.Message) [][2]uint64 {
+		p.stream = nil
+		p.streamBytes = 0
+		p.wait(message)
+		r.trimRepeat(p)
+		return p.spans(t)
+	}
+	require.Equal(t, [][2]uint64{{10, 20}}, send(appendOf(10, 20)))
+	require.Equal(t, [][2]uint64{{10, 10}}, send(appendOf(10, 20)))
+	require.Equal(t, [][2]uint64{{10, 10}, {20, 25}}, send(appendOf(10, 25)))
+
+	p.unanswered.take(&raftpb.Message{Index: new(uint64(40)), Reject: new(true)})
+	require.Equal(t, [][2]uint64{{10, 10}}, send(appendOf(10, 25)), "that refusal was of an earlier append")
+	p.unanswered.take(&raftpb.Message{Index: new(uint64(10))})
+	require.Equal(t, [][2]uint64{{10, 25}}, send(appendOf(10, 25)), "only the empty one has arrived")
+}
