@@ -13,6 +13,7 @@ import (
 // So a retracts its withdrawal at 2 s. It still never answers under that number, and a cell may always ignore a withdrawal.
 //
 // If the session then falls silent, a withdraws the old number again with the new, since the permit may name either.
+// It also retracts them together.
 
 // mostFormers keeps three sponsors' notices within mostNotices.
 const mostFormers = 3
