@@ -48,3 +48,18 @@ func TestLoadThatStarvesEveryLeaderIsPassedOnOnlyOnce(t *testing.T) {
 	r.Starved = false
 	require.False(t, r.sharesShortage(), "a leader with a bad link")
 }
+
+func TestBoutsOfQueuingAddUpOnlyIfTheyKeepComing(t *testing.T) {
+	var b bouts
+	now := time.Minute
+	after := func(wait time.Duration, queues bool) time.Duration {
+		now += wait
+		return b.note(now, queues)
+	}
+	require.Zero(t, after(0, true))
+	require.Zero(t, after(time.Second, false))
+	require.Equal(t, 2*time.Second, after(time.Second, true))
+	require.Equal(t, 5*time.Second, after(3*time.Second, true))
+	require.Zero(t, after(4*time.Second, false))
+	require.Zero(t, after(0, true), "a hiccup now and then")
+}
