@@ -37,6 +37,18 @@ The cases `failover/*-leader-*`, one run each. Sixty records are written once a 
 | 30% loss | 0; 5.4; 5.4 s | 0; 2.6; 1.2 s. Before gaps counted: 0; 6.6; 6.6 s, and without *limps* 20; 16; 16 s |
 | 65% loss | 0; 2.8; 1.1 s | 0; 1.4; 1.1 s |
 
+## Slow in bouts
+
+`narrow-leader-stops-cell` came to fail in 2 runs of 6. We logged the leader's figures at each tick. Its heartbeats took 0.12 s, and its commits 0.3 to 1.1 s by turns, so it was seldom over 0.5 s for 1.5 s on end.
+Between its slow ticks the followers rested, and their offers grew stale.
+
+| Rule | Failed |
+|---|---|
+| Slow ticks that keep coming for 5 s count as one spell | 5 of 20 |
+| So do ticks at which proposals queue, for twice the round trip and 0.25 s. Followers stay awake from 3.5 s on | 0 of 14 |
+
+A strained leader is left to its own rule. In a fleet whose links are all full for over 5 s, more leaders may now give way. That was not measured.
+
 ## What remains
 
 - A leader that only stuttered stayed, [until its stalls counted](slow-sites.md).

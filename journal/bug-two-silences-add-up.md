@@ -5,5 +5,6 @@
 - **Cause:** a withdrawal counted until a touch named the next support. That touch had to find its way round the cut, which takes longer than the second withdrawal.
 - **Rejected:** having the cell wait longer when two withdrawals are far apart. Sponsors on busy machines allow different silences, so true failovers would wait too.
 - **Fix:** a sponsor that hears the session again retracts its withdrawal. That is safe, since a cell may ignore any. If the session then dies, the old number is withdrawn again with the new, so the failover is as quick.
+  At first only the new one was retracted after that, so a second blip left the old withdrawal standing.
 - **Limit:** a retraction is one datagram, and a sponsor forgets a withdrawal after 10 s. Without it, things are as before.
-- **Tests:** the last two scripts of the permits' `partial-failures.txt`.
+- **Tests:** the last three scripts of the permits' `partial-failures.txt`, and the model `permit.pml`.

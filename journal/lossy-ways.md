@@ -54,12 +54,33 @@ On real processes `slow-lossy-region-writes-on` then passed 9 runs of 9, and `st
 - *Taking a way for lossy after 2 s of silence, not 4.* It did not save the seed that it was for.
 - *The rule on every way* was not tried. A write that waits looks the same in a busy cell, and overload would then evict.
 
+## Work that the node could not see
+
+The rule ended healthy owners in two ways. In both, a TTL no longer fitted before `workBy`, so the node confirmed nothing, and concluded that the session did not work.
+
+- **After a move.** We listed the owners ended at 20% loss: of 45, 17 had seen a write saved within 4.2 s. Most had a long TTL and had moved. They still believed on the old node's word, and wrote until the end.
+  The first renewal at a new node now says how long that belief lasts.
+- **After a storm and an outage** of under 4 s, in seed 8 of the simulator. The cell came back 1.7 s before `workBy`. Touches were answered in 0.25 s, but the way counted as lossy for 3.2 s more, and they asked for 1561, 400, 0 and 0 ms.
+  A prompt answer now counts as work once two lanes have lost nothing for 1.6 s.
+
+| Of 1,000 owners | Ended at 20% loss | At 30% | Longest without a write at 30% |
+|---|---|---|---|
+| Before | 387 | 602 | 13.9 s |
+| **Both changes** | 315 | 504 | 13.9 s |
+| And 10 s from the last write's answer, if that is more | 292 | 490 | 13.9 s |
+| Or 11 s from it | 243 | 481 | 15.03 s |
+| The same, with the node guessing the belief | 230 | 479 | 19.2 s |
+
+The second change alone moves none of these. The third row was not worth another rule. Taking a session for one that has outlived an outage after 0.5 s, not 2, also saved seed 8, but a slow commit looks the same.
+So failovers at 20% loss are still over three times as many as with probation. Nearly all are of owners whose round trips take 1 s as well.
+Owners that last longer also meet the fault below: with writes that can be overtaken, one of 1,000 at 40% loss now takes 15.9 s, where the longest was 14.9.
+
 ## What is left
 
 A node that hears almost nothing cannot tell loss from one outage for the first 3 to 6 s. If a touch passes in that time while a write stays stuck, it earns a whole permit.
 Over other seeds that made about 1 owner in 1,000 late at 60% loss, once by 6 s, and 1 in 15 of those with such writes on links that are down for 3 s in every 4. A touch overtakes only a write that has yet to leave its node, or is sent again.
 
-Clients of 0.5.0 and Python's HTTP client pass no time on, so each of their moves still buys a trial.
+Clients of 0.5.0 and Python's HTTP client pass no time on, so each of their moves still buys a trial. They bring no belief either.
 
 ## A fault that the traces showed besides
 

@@ -42,3 +42,5 @@ After both changes 2 failed. In each, two sponsors and the leader had missed the
 We also tried to have a cell that hears all its voters wait as long as it had been down. It saved no seed, and is not in.
 
 With retractions and quicker pre-votes, 1 failed. After an outage, every voter had installed a snapshot, and so assumed a new permit. The grant took just over 15 s.
+
+Later, 1 of 3,000 failed. The owner had been cut off for 2 s, as had its cell. The old leader seems to have proposed the expiry as the network healed, just before the retractions came.
