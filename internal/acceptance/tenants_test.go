@@ -111,6 +111,7 @@ func TestTenantsShareACluster(t *testing.T) {
 		return strings.Contains(string(log), "kind=denial identity=controller/radio")
 	})
 	require.NotContains(t, string(log), "secret")
+	require.Equal(t, 3, strings.Count(string(log), "kind=denial identity=viewer/noc"), "what a viewer may do is no denial")
 	for action, author := range map[string]string{
 		"Admin/SetQuota prefix=*/billing/ records=2 bytes=1024": "kind=change identity=operator/admin",
 		"Admin/MoveHome home=r0-s0 to=r2":                       "kind=change identity=operator/admin",

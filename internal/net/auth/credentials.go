@@ -36,7 +36,7 @@ func (c identifying) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 }
 
 // InCrowd is what [socket.Identify] asks. Only sessions hold connections.
-func (id Identity) InCrowd() (name string, mayHold bool) { return id.String(), id.MayControl() == nil }
+func (id Identity) InCrowd() (name string, mayHold bool) { return id.String(), id.Controls() }
 
 func (c identifying) Clone() credentials.TransportCredentials {
 	return identifying{c.TransportCredentials.Clone(), c.identify}

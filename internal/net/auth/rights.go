@@ -21,7 +21,7 @@ var (
 func Views(method string) bool { return slices.Contains(viewing, method) }
 
 // Deny makes every denial, so that none is missing from the log. A caller that will not refuse the request
-// must not use a check, but [Identity.Uses] or [Identity.Sees].
+// must not use a check, but [Identity.Controls], [Identity.Uses] or [Identity.Sees].
 func (id Identity) Deny(format string, args ...any) error {
 	action := fmt.Sprintf(format, args...)
 	if id.Denied != nil {
@@ -29,6 +29,9 @@ func (id Identity) Deny(format string, args ...any) error {
 	}
 	return status.Errorf(codes.PermissionDenied, "%s may not %s", id, action)
 }
+
+// Controls reports whether the caller may have sessions.
+func (id Identity) Controls() bool { return id.Role == RoleController || id.IsOperator() }
 
 // Uses reports whether the caller may hold and write a key.
 func (id Identity) Uses(key string) bool { return id.uses(key, limits.Covers) }
@@ -100,7 +103,7 @@ const (
 )
 
 // MayControl checks opening a session, and other calls of controllers that name no key.
-func (id Identity) MayControl() error { return id.allowIf(id.Role == RoleController, controlling) }
+func (id Identity) MayControl() error { return id.allowIf(id.Controls(), controlling) }
 
 // MaySearch checks searching for hosts.
 func (id Identity) MaySearch() error { return id.allowIf(id.isReader(), "search") }
