@@ -54,6 +54,7 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 	next.Expect(2, "--without-changes", restore...)
 	next.Expect(0, "3 records of 3 homes", append(restore, "--without-changes", "--dry-run")...)
 	require.NoError(t, os.Rename(changes+".away", changes))
+	start(t, 1, 1, 1).Expect(2, "does not say which region home later was in", "restore", file, "--generation", "1", "--dry-run")
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
 	require.Equal(t, want, next.contents(""))

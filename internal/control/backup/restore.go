@@ -223,6 +223,9 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 			continue
 		}
 		region := cmp.Or(regions[home.Region], regions[request.Region])
+		if region == 0 && home.Region == "" {
+			return nil, invalidf("the backup does not say which region home %s was in: name a region of this cluster for such homes", home.Name)
+		}
 		if region == 0 {
 			return nil, invalidf("home %s was in region %s, which this cluster lacks, or whose quorum does not answer: name a region for such homes", home.Name, home.Region)
 		}

@@ -69,6 +69,15 @@ func TestTheVerdictSaysWhatRecordsCanSurvive(t *testing.T) {
 	}
 }
 
+func TestADegradedFleetHasItsCauseThoughEverySiteAnswers(t *testing.T) {
+	s := surveyOf(topologytest.Reference(3, 5))
+	cell := s.groups[slices.IndexFunc(s.groups, func(g surveyed) bool { return g.ID.IsCell() })]
+	cell.Echoes[cell.Status.Peers[0].Site] = &wire.Echo{}
+	if status := describe(s); !strings.Contains(strings.Join(status.Warnings, " "), "A voter is absent, or has yet to join, in cell-") {
+		t.Errorf("%v, with the warnings %q", status.Health, status.Warnings)
+	}
+}
+
 func TestAVoterThatIsOnlyHeardDoesNotCount(t *testing.T) {
 	for says, harm := range map[string]func(g surveyed, peer *wire.ReplicaStatus_Peer){
 		"Catching up":     func(_ surveyed, peer *wire.ReplicaStatus_Peer) { peer.Standing, peer.Lagging = false, true },

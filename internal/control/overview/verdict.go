@@ -20,7 +20,7 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 		if g.Creating {
 			continue
 		}
-		if len(g.Absent) > 0 || g.Leader == "" || len(g.Joining) > 0 && len(g.Voters)%2 == 0 {
+		if g.Leader == "" || lacksVoter(g) {
 			status.Health = kestrelv1.StatusResponse_DEGRADED
 		}
 		if g.Kind != kestrelv1.GroupStatus_CELL {
@@ -58,8 +58,29 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 		status.Health, status.SurvivesSites = kestrelv1.StatusResponse_UNAVAILABLE, -1
 	}
 	status.Warnings = slices.Concat(siteWarnings(status.Regions), upgradeWarnings(status), groupWarnings(status.Groups))
+	if status.Health == kestrelv1.StatusResponse_DEGRADED {
+		status.Warnings = append(status.Warnings, voterWarnings(status.Groups)...)
+	}
 	degrade(status, roomWarnings(status.Groups)...)
 	degrade(status, pathWarnings(status)...)
+}
+
+func lacksVoter(g *kestrelv1.GroupStatus) bool {
+	return len(g.Absent) > 0 || len(g.Joining) > 0 && len(g.Voters)%2 == 0
+}
+
+// voterWarnings gives a cause even if every site answers, as just after a restart.
+func voterWarnings(groups []*kestrelv1.GroupStatus) []string {
+	var short []string
+	for _, g := range groups {
+		if !g.Creating && lacksVoter(g) {
+			short = append(short, g.Name)
+		}
+	}
+	if len(short) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("A voter is absent, or has yet to join, in %s.", list(short))}
 }
 
 // degrade puts warnings first. With any, the cluster is not healthy.
