@@ -23,7 +23,7 @@ EDITS = [
     ("internal/core/lease/state.go", "s.saved.Fence++", f"""if s.format == replica.CurrentFormat {{ s.saved.Fence = max(s.saved.Fence+1, {FIRST_FENCE}) }}
     s.saved.Fence++"""),
     ("internal/core/lease/saved.go", "(cellKey, wire.Encode(s.saved))", "(cellKey, append(s.mark(), wire.Encode(s.saved)...))"),
-    ("internal/core/lease/saved.go", "return s.saved.UnmarshalVT(value)", "if len(value) > 0 && value[0] == 7 { value = value[1:] }; return s.saved.UnmarshalVT(value)"),
+    ("internal/core/lease/saved.go", "return saved.UnmarshalVT(cell)", "if len(cell) > 0 && cell[0] == 7 { cell = cell[1:] }; return saved.UnmarshalVT(cell)"),
     ("internal/core/lease/saved.go", "func (s *State) loadHome(", """func (s *State) mark() []byte {
         if s.format < replica.CurrentFormat { return []byte{} }
         return []byte{7}

@@ -31,7 +31,7 @@ func (c Cursor) scan(prefix string, visit func(key string, value []byte) error) 
 // ReadHomes reads the fence counter and the homes of a saved state.
 func ReadHomes(cursor Cursor) (*wire.Stats, error) {
 	saved, stats := &wire.SavedCell{}, &wire.Stats{}
-	if err := cursor.scan(cellKey, func(_ string, value []byte) error { return saved.UnmarshalVT(value) }); err != nil {
+	if err := cursor.scan(cellKey, cellLoader(saved)); err != nil {
 		return nil, err
 	}
 	stats.Fence = saved.Fence

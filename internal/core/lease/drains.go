@@ -123,6 +123,18 @@ func (s *State) awaitedOnDuty(r *record) bool {
 	return slices.ContainsFunc(r.queue, func(w waiter) bool { return !s.offDuty(w.session) })
 }
 
+// awaitedOnlyOffDuty reports whether a lot has waiters, but none that would keep it, and none that has requested it.
+func (s *State) awaitedOnlyOffDuty(lot []*record) bool {
+	return s.format >= replica.Format060 && slices.ContainsFunc(lot, awaited) &&
+		!slices.ContainsFunc(lot, s.awaitedOnDuty) && !slices.ContainsFunc(lot, requested)
+}
+
+// heirComesFirst reports whether a recalled lot goes past its waiters, which keep their places. If a and b are at
+// drained sites and only b waits, a's record goes straight to the standby that its recall has named.
+func (s *State) heirComesFirst(lot []*record) bool {
+	return s.awaitedOnlyOffDuty(lot) && lot[0].next.inherits
+}
+
 // sendOffDutyWaitersBack spares a lot that leaves a drained site a stay at another. If b is drained too, the queue
 // b c d becomes c d b.
 func (s *State) sendOffDutyWaitersBack(r *record) {

@@ -28,10 +28,6 @@ func TestAnEvacuationMovesEachRecordOnce(t *testing.T) {
 		for lot := range rapid.IntRange(1, 8).Draw(t, "lots") {
 			line := rapid.SliceOfNDistinct(rapid.Uint64Range(1, 6), 1, 4, rapid.ID).Draw(t, "owner and waiters")
 			outside := slices.Max(line) > 3
-			if pool != "" && !outside {
-				// A queue comes before the pool, wherever it is.
-				line = line[:1]
-			}
 			for i := range rapid.IntRange(1, 3).Draw(t, "size") {
 				key := fmt.Sprint("h/", lot, "-", i)
 				for _, session := range line {
@@ -80,6 +76,32 @@ func TestAnEvacuationMovesEachRecordOnce(t *testing.T) {
 	})
 }
 
+func TestAnHeirGoesBeforeDrainedWaitersOnlyWhileItLivesAndHasRoom(t *testing.T) {
+	const owner, waiter, heir = 1, 2, 3
+	c := newCell(t)
+	far := standBy(heir, 2)
+	far.GetAttach().Controller.Site = "far"
+	c.ok(far)
+	fences := map[string]uint64{}
+	for _, key := range []string{"h/1", "h/2", "h/3"} {
+		fences[key] = c.take(owner, key)
+		c.do(acquire(waiter, key))
+	}
+	c.ok(&wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Sites: []string{"site"}, OffDuty: true}}})
+	for range 3 {
+		c.planAndRecall(10)
+	}
+	require.False(t, c.records["h/3"].recalled, "the heir's room is spoken for")
+
+	c.ok(release(owner, &wire.Release{Key: "h/1", Fence: fences["h/1"], ToPool: true}))
+	require.EqualValues(t, heir, c.records["h/1"].owner.id)
+	require.Len(t, c.read("h/1").Queue, 1, "the waiter keeps its place")
+
+	c.command(&wire.Command{Expire: c.expiry(heir)})
+	c.ok(release(owner, &wire.Release{Key: "h/2", Fence: fences["h/2"], ToPool: true}))
+	require.EqualValues(t, waiter, c.records["h/2"].owner.id)
+}
+
 func retirePool(force bool) *wire.Operation {
 	return &wire.Operation{Kind: &wire.Operation_RetirePool{RetirePool: &wire.RetirePool{Pool: "pool", Force: force}}}
 }
@@ -111,6 +133,20 @@ func TestRetiringAPoolFreesItsOrphansAndChangesNothingElse(t *testing.T) {
 			require.True(t, refused || result.Count > 0 || c.Orphans("pool") == 0)
 		}
 	})
+}
+
+// Otherwise a restore from a followed backup would bring the pool back.
+func TestAFeedHearsThatARecordHasLeftItsRetiredPool(t *testing.T) {
+	c := newCell(t)
+	c.take(1, "h/1")
+	c.command(&wire.Command{Expire: c.expiry(1)})
+	c.command(&wire.Command{Deal: deal()})
+	h := c.homes["h"]
+	h.Followed = true
+	before := h.events.len()
+	c.all(retirePool(false), retirePool(false))
+	require.Equal(t, before+1, h.events.len())
+	require.Equal(t, event{kind: wire.Event_OWNER, key: "h/1", fence: c.records["h/1"].fence, labels: &labels{}}, *h.events.at(before))
 }
 
 func TestALargePoolIsRetiredInStepsThatWaitForAMovingHome(t *testing.T) {

@@ -101,7 +101,11 @@ func (p *plan) drain(c *session, limit int) {
 			if limit <= 0 {
 				break
 			}
-			if next := p.bequeath(c, lot); next.to != 0 || p.leftToWaiters(lot) || p.reserve(lot[0].pool, lot) {
+			next := p.bequeath(c, lot)
+			if next.to == 0 && p.awaitedOnlyOffDuty(lot) && p.offDuty(c) && !p.stray(lot[0]) {
+				next = p.nameHeir(lot)
+			}
+			if next.to != 0 || p.leftToWaiters(lot) || p.reserve(lot[0].pool, lot) {
 				p.add(lot, next)
 				limit -= len(lot)
 			}
@@ -120,6 +124,20 @@ func (p *plan) drain(c *session, limit int) {
 		return limit > 0
 	})
 	recall()
+}
+
+// nameHeir chooses the standby with the most room for a lot, which a deal would reach only after its queue.
+func (p *plan) nameHeir(lot []*record) succession {
+	in, best := p.roomsIn(lot[0].pool), -1
+	for i, heir := range in.heirs {
+		if (best < 0 || in.left[i] > in.left[best]) && p.mayHold(heir, lot...) {
+			best = i
+		}
+	}
+	if best < 0 || !p.reserveWith(lot[0].pool, in.heirs[best], lot) {
+		return succession{}
+	}
+	return succession{to: in.heirs[best].id, inherits: true}
 }
 
 // leftToWaiters reports whether waiters will get all of a lot, be it only because it fits no heir.

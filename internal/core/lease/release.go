@@ -206,7 +206,8 @@ func (s *State) passOn(lot []*record) {
 	}
 	// A request that has given up must have no effect, so those who could only wait go on waiting.
 	returns := successor != nil && s.returnsToOwner(lot[0]) && !slices.ContainsFunc(lot, requested)
-	if !returns && s.passToWaiter(lot) {
+	skipsQueue := returns || successor != nil && s.heirComesFirst(lot)
+	if !skipsQueue && s.passToWaiter(lot) {
 		return
 	}
 	next, together := lot[0].next, s.holdsTogether(lot)
@@ -214,7 +215,7 @@ func (s *State) passOn(lot []*record) {
 		switch {
 		case successor == nil && together && r.pool != "":
 			s.leaveUnowned(r, true)
-		case successor == nil || awaited(r) && !next.handed && !together && !returns:
+		case successor == nil || awaited(r) && !next.handed && !together && !skipsQueue:
 			s.vacate(r, true)
 		case next.inherits:
 			s.inherit(r, successor)

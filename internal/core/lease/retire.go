@@ -32,6 +32,8 @@ func (s *State) retirePool(order *wire.RetirePool) *wire.Result {
 	})
 	for _, r := range freed {
 		s.leaveUnowned(r, false)
+		// A feed tells of a pool only with a change of owner.
+		s.emit(wire.Event_OWNER, r, nil)
 	}
 	s.effort += len(freed) * dealtRecordEffort
 	result.Count += uint64(p.orphans.Len())

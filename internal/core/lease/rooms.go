@@ -138,7 +138,7 @@ func (p *plan) roomsIn(pool string) *rooms {
 				counted[name] = true
 				lot, heir := p.leavingLot(r), p.sessions[r.next.to]
 				switch i := slices.Index(in.heirs, heir); {
-				case p.goesToWaiters(lot):
+				case p.goesToWaiters(lot) && !p.heirComesFirst(lot):
 				case heir == nil:
 					expect(lot, true)
 				case i >= 0:

@@ -192,7 +192,7 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	}
 	// The order matters: records refer to the cell's counter, to homes, sessions and episodes.
 	err := errors.Join(
-		scan(cellKey, func(_ string, value []byte) error { return s.saved.UnmarshalVT(value) }),
+		scan(cellKey, cellLoader(s.saved)),
 		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession), scan(episodePrefix, s.loadEpisode),
 		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts), scan(voidedPrefix, s.loadVoided),
 		scan(noticePrefix, s.loadNotice), scan(hostsPrefix, s.loadHosts),
@@ -206,6 +206,10 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		c.adoptedAt, c.listedSince = s.index, s.index
 	}
 	return err
+}
+
+func cellLoader(saved *wire.SavedCell) func(string, []byte) error {
+	return func(_ string, cell []byte) error { return saved.UnmarshalVT(cell) }
 }
 
 func (s *State) loadHome(_ string, value []byte) error {
