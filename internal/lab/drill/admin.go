@@ -16,6 +16,7 @@ import (
 const (
 	repairTimeout = 3 * time.Minute
 	repairPoll    = time.Second
+	fullStrength  = 5
 )
 
 // administer makes one call to the admin API of the last site, which no scenario harms.
@@ -53,7 +54,7 @@ func (o outage) awaitRepair(dead sites) {
 				return errors.Join(errors.New("no status"), err)
 			}
 			for _, group := range status.Groups {
-				if weakened(group, len(o.cells[0].Voters)) || slices.ContainsFunc(group.Voters, isDead) {
+				if weakened(group, max(fullStrength, len(o.cells[0].Voters))) || slices.ContainsFunc(group.Voters, isDead) {
 					return fmt.Errorf("%v", group)
 				}
 			}
