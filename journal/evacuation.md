@@ -19,8 +19,8 @@ With three regions a group must keep one voter in the third, and a busy cell's l
 A drain used to say "done" at once if a group could not move all its voters. It now waits for those that can move, and for the leaders.
 
 **Queues.** Reading the rule of recalls showed a second way to move twice: the first waiter may be at another drained site. If both queue again, they would pass the record to and fro.
-A recall from a drained site now sends such waiters to the back, and none is made for their sake alone. A pooled record whose only waiters are drained still passes through them:
-to skip them would leave a record with a queue and no owner, which the dealing of bundles rules out.
+A recall from a drained site now sends such waiters to the back, and none is made for their sake alone. A pooled record whose only waiters are drained passed through them at first:
+to skip them would leave a record with a queue and no owner, which the dealing of bundles rules out. Its recall [now names the heir](operators-check-of-0.6.0.md#faults-found).
 
 ## What each part gains
 
