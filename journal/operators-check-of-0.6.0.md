@@ -10,11 +10,11 @@ Together they wrote about 240 batches a second, and logged each batch, its answe
 
 | Point | Holds? | What was done, and seen |
 |---|---|---|
-| Evacuation | Yes, after fix 1 | The drain took 5.2 s, and each of 48 records moved once. The region was frozen and then killed: no write failed, and the slowest took 57 ms. After the undo all 48 went back. An undo after 0.05, 0.3, 1.5 or 3 s, Ctrl-C, and draining two or all three regions failed no write. A record with no taker stayed, and a site drained by name stayed drained |
+| Evacuation | Yes, after fix 1 | The drain took 5.2 s, and each of 48 records moved once. The region was frozen and then killed: no write failed, and the slowest took 57 ms. After the undo all 48 went back. An undo after 3 s, and draining two or all three regions, failed no write. Nor did Ctrl-C or an undo after 0.05 to 1.5 s, in a region that held no records. A record with no taker stayed, and a site drained by name stayed drained |
 | Retiring a pool | Yes, after fix 3 | Status went from degraded to healthy, and the values stayed. A pool with controllers was refused, and `--force` left them their records |
 | Upgrades | Yes, after fix 4 | A canary, all regions forward, back, and forward again in 28 s, going by `--safe-to-restart` and `/readyz`. No lease moved or fell into doubt, no write failed, and the slowest took 0.5 s. A feed and a followed backup ran throughout. The mixed fleet took a backup, two moves, a new home and a change of quota. `finish-upgrade` refused old and silent sites; after it the old release exited with "upgrade this node" |
 | Tenants | Yes, after fix 2 | The command, Go, Python and Java each got their refusal. At a quota, writes that add nothing worked, and a bundle was refused whole. A region failed over in 1.7 s with its pool far above its quota. Viewers and read-only prefixes did what the manual lists, and were denied every other command that was tried. 358 denials in 3 s made 129 lines, and three that counted the other 229 |
-| The feed | Yes, after fixes 3 and 7 | The command, Go, both Python clients, Java and bare HTTP were away for 10 min 6 s: through the upgrade, evacuations, five moves of homes, two lost regions, and 18 s with every node killed and its marks erased. They resumed with a region still dead. Each got all 276,910 acknowledged puts, once, in order and in whole batches. With `history_size: 4MiB` and 40 MB written, each was told `COMPACTED`. A consumer that was stopped through 25 MB missed nothing, and the slowest write meanwhile took 37 ms |
+| The feed | Yes, after fixes 3 and 7 | The command, Go, both Python clients, Java and bare HTTP were away for 10 min 6 s: through the upgrade, evacuations, five moves of homes, two lost regions, and 18 s with every node killed and its marks erased. They resumed with a region still dead. None missed any of 276,910 acknowledged puts, or got one twice, out of order or in half a batch. With `history_size: 4MiB` and 40 MB written, each was told `COMPACTED`. A consumer that was stopped through 25 MB missed nothing, and the slowest write meanwhile took 37 ms |
 | `backup --follow` | Yes, after fixes 3 and 6 | It ran through all that, and was killed and resumed once. Then it and every node were killed at once. The restore lost the last **0.59 s**, with no half batch. Fences rose from about 10^6 to above 2^44. The new cluster ran the earlier format, so a restore does lead back. Missing and damaged changes were refused, as were the old cursors |
 
 Not checked: that a feed adds under 5% to the calm's cost, the status page, and any fleet with more than three regions.

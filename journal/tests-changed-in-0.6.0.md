@@ -53,3 +53,29 @@ a grant just before a certificate narrows, a freeze of every clock, and a dead h
 but only by flagging the retirement of every dead site, which a case forbids.
 
 Two abilities are gone by design, and the changelog says so: a group no longer grows, and `recover-cell` waits for cells that have nothing to do with the loss.
+
+## The second review
+
+This one is model-made too, and covers what was modified between `d028d2db` and `7931a57e`. No test or case was deleted, and no case's script that existed before was changed.
+
+| Weaker | Verdict |
+|---|---|
+| `TestLatenessAddsNoMessageAndEndsNoSession` is unchanged, but takes its calm before the third sponsors go quiet: 34,680 datagrams, where 31,760 follow | Run against the quiet calm, **the old demand fails**: 1.10 times in the first 3 s of 400 ms, where 1.05 is allowed. At 200 ms it holds. A node cannot tell the onset from a sponsor's death. It is a known issue, whose test demands 1.05 after those 3 s |
+| The drill of repair demanded five voters, and came to demand as many as the product had founded | Restored: at least five |
+| `overload/squeeze` left the known issues after five passes in five | The case is as it was, but CI does not run it. It used to fail 2 runs in 17, and at that rate five passes in a row have an even chance. So the runs alone do not show the fix |
+| A seventh of the simulator's seeds now have near regions and a short TTL, and a fifth have links that back up | No rule is looser, but 19 of the usual 133 seeds no longer try far regions |
+| `TestAnOwnerOnALossyWayWritesOrGoes`, which is new since then, later gave up overtaken writes at 60% loss | They are a known issue, with a test |
+
+| As strict, or stricter | Why |
+|---|---|
+| The simulator judges a lease before its controller cancels a needless place | The rule is about acquires that had failed when the lease came, and that place had not. Both orders have a directed test |
+| `TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime`, `TestAWaiterIsCheckedIfANewCellsOwnerIsCutOffAtOnce` | Turned round. But the first holds only at its own moments: at others the known issue now allows 5 s over, where it allowed 2 |
+| `TestWritesResumeWithinAFewRoundTripsOfTheirLeadersCrash` | One round trip less |
+| The scripts of permits, and their `TestTimings` | Fewer datagrams, and an owner that should go goes 2 s sooner. `trialTime` is the 4 s that `deafAfter` was |
+| The transport's counts of handshakes, and its lane that is put off | The same count. The choice of lane moved from the test into the product |
+| The drills' least round trip | The same for three or five voters |
+| The audit | It has new faults and rules. Its watches leave out only a new class of records, which their writer judges |
+| The other 11 cases that left the known issues | Unchanged, and must now pass |
+| The rest | New rows and assertions, or a new name, field or package |
+
+The reviewer made four tests stricter in [the operator's check](operators-check-of-0.6.0.md), and moved one edit of the made-up format with its code. Nobody else has reviewed those.

@@ -33,6 +33,25 @@ func TestLatenessAddsNoMessageAndEndsNoSession(t *testing.T) {
 	}
 }
 
+// A known issue: as lateness sets in, it looks like a sponsor's death, and so the quiet third ones are asked.
+func TestTheOnsetOfLatenessStillAddsMessagesToAQuietCalm(t *testing.T) {
+	fleet := settledFleet()
+	fleet.Run(15 * time.Second)
+	fleet.Run(3 * time.Second)
+	calm := fleet.Datagrams
+	for _, site := range fleet.All() {
+		site.Lag = 400 * time.Millisecond
+	}
+	fleet.Run(3 * time.Second)
+	require.Greater(t, fleet.Datagrams, calm*21/20, "the known issue is gone")
+	require.Less(t, fleet.Datagrams, calm*23/20)
+	for range 3 {
+		fleet.Run(3 * time.Second)
+		require.LessOrEqual(t, fleet.Datagrams, calm*21/20)
+		require.Zero(t, fleet.Ended())
+	}
+}
+
 func TestADarkRegionsSessionsEndInEveryCellWithinTheirTTL(t *testing.T) {
 	fleet := settledFleet()
 	for index := range fleet.Sites {
