@@ -18,7 +18,7 @@ java-programs:
 next-format:
 	python3 cases/lib/nextformat.py bin/kestrel-next
 
-# Static archives and Debian packages, in dist/.
+# Static archives, Debian packages and OCI images, in dist/.
 release:
 	packaging/release.sh
 

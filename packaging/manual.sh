@@ -5,7 +5,7 @@ mkdir -p "$1"
 target=$(cd "$1" && pwd)
 cd "$(dirname "$0")/.."
 
-tar -cf - ./*.md docs journal examples proto/kestrel packaging/alerts.yaml \
+tar -cf - ./*.md docs journal examples proto/kestrel packaging/{alerts.yaml,dashboard.json,kubernetes} \
 	audit/README.md bench/etcd/README.md cases/README.md internal/lab/README.md internal/lab/sim/README.md models/README.md |
 	tar -xf - -C "$target"
 # The deployment guide starts from these.

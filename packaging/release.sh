@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds static archives and Debian packages into dist/. It needs only Go.
+# Builds static archives, Debian packages and OCI images into dist/. It needs only Go.
 # The arguments are platforms such as linux/amd64. The version is the changelog's newest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -36,6 +36,7 @@ for platform in "${platforms[@]}"; do
 	tar -C dist -czf "dist/kestrel_${version}_${os}_$arch.tar.gz" kestrel
 	if [ "$os" = linux ]; then
 		VERSION=$version ARCH=$arch go run "$nfpm" package --config packaging/nfpm.yaml --packager deb --target dist
+		go run ./packaging/image "$stage" "$version" "$arch" >"dist/kestrel_${version}_$arch.oci.tar"
 	fi
 done
 
