@@ -73,9 +73,11 @@ AUDIT_leader-link := -seed 600 -rounds 10 -overlap 1 -bulk 4 -large 20 -faults l
 AUDIT_four-voters := -seed 602 -rounds 10 -overlap 1 -fleet 2,2,1 -faults reboot-at-four
 AUDIT_hiccups := -seed 703 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -overlap 1 -faults one-way-region,tcp-cut,heavy-loss,dark-region -beside hiccups
 AUDIT_blips := -seed 704 -rounds 6 $(SMALL) -whole -varied -lasting -overlap 1 -faults one-way-region,tcp-cut,region,controller,kill -beside blips
+AUDIT_six-lossy := -seed 9202 -rounds 8 $(SMALL) -spread 2-2-2 -loss 0.015 -whole -bulk 4 -overlap 4
+AUDIT_short-ttl := -seed 9303 -rounds 8 $(SMALL) -fleet-ttl 800ms $(EVERYONE) -guests -overlap 3 -beside hiccups
 AUDIT_0.2.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.2.0,0.3.0)
 AUDIT_0.1.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.1.0,0.3.0) -excuse-silent-hosts
-LONG := seeds stutter bulk crowd bystanders leader-link four-voters hiccups blips 0.2.0 0.1.0
+LONG := seeds stutter bulk crowd bystanders leader-link four-voters hiccups blips six-lossy short-ttl 0.2.0 0.1.0
 
 COMMIT_0.1.0 := 7e6adda
 COMMIT_0.2.0 := 34b8e35

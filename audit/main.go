@@ -66,6 +66,9 @@ func run() error {
 	flag.BoolVar(&options.Backup, "backup", false, "run backup --follow, kill it between rounds, and in the end restore from it")
 	flag.BoolVar(&options.Varied, "varied", false, "give some actors every node's address, and some a TTL of 4 or 10 s")
 	flag.DurationVar(&options.TTL, "ttl", 0, "every actor's TTL, in place of the default or a -varied one")
+	flag.DurationVar(&options.FleetTTL, "fleet-ttl", 0, "the topology's ttl, with regions 20 ms apart")
+	flag.StringVar(&options.Spread, "spread", "", "the voter_spread, in place of the seed's")
+	flag.Float64Var(&options.Loss, "loss", 0, "the `fraction` of packets that are lost between regions throughout; it excuses nothing")
 	flag.StringVar(&options.Python, "python", "", "the `folder` of the Python client: each region gets a controller that uses it")
 	flag.StringVar(&options.Java, "java", "", "the class `path` of Member.java: each region gets a Python and a Java member of the pool, behind sidecars")
 	flag.BoolVar(&options.Holds, "holds", false, "have each site queue to run a program under kestrel hold")
@@ -91,6 +94,9 @@ func run() error {
 	}
 	if options.Small && options.Bystanders > 0 {
 		return errors.New("-small has no room for -bystanders")
+	}
+	if options.Small && (options.FleetTTL > 0 || options.Spread != "" || options.Loss > 0) {
+		return errors.New("-small takes no -fleet-ttl, -spread or -loss")
 	}
 	if options.Fleet != nil && (options.Small || len(options.Fleet) < 3) {
 		return errors.New("-fleet needs three regions or more, and no -small")

@@ -396,5 +396,5 @@ func (o *round) loss() {
 	set := func(fraction float64, jitter time.Duration) func() {
 		return func() { o.check(errors.Join(o.network.SetLoss(fraction), o.network.SetJitter(jitter))) }
 	}
-	o.during(fmt.Sprint("loss ", fraction), set(fraction, 40*time.Millisecond), set(0, 0))
+	o.during(fmt.Sprint("loss ", fraction), set(fraction, 40*time.Millisecond), set(o.Loss, 0))
 }

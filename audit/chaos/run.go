@@ -67,6 +67,12 @@ type Options struct {
 	Varied bool
 	// TTL, unless zero, is every actor's.
 	TTL time.Duration
+	// FleetTTL, unless zero, is the topology's. Regions are then near each other.
+	FleetTTL time.Duration
+	// Spread, unless empty, replaces the seed's.
+	Spread string
+	// Loss is the fraction of packets that are lost between regions throughout.
+	Loss float64
 	// Python, unless empty, is the folder of the Python client. Each region then has a controller that uses it.
 	Python string
 	// Java, unless empty, is the class path of Member.java. Each region then has a Python and a Java member of the pool.
@@ -144,6 +150,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if r.network != nil {
 		defer r.network.Close()
 	}
+	if r.Loss > 0 {
+		r.check(r.network.SetLoss(r.Loss))
+	}
 	defer r.freeMachines()
 	if err := errors.Join(r.confineNodes(spec), r.runTwin(spec)); err != nil {
 		return err
@@ -191,14 +200,20 @@ func (r *run) fleet() (spec launch.Spec, err error) {
 	if r.Fleet != nil {
 		spec.Sites = slices.Clone(r.Fleet)
 	}
-	spread := choose(r, []string{"2-2-1", "2-2-1", "1-2-2"})
+	spread := cmp.Or(r.Spread, choose(r, []string{"2-2-1", "2-2-1", "1-2-2"}))
 	spec.Sites[0] += r.Bystanders
 	perCell := 2
 	if r.Crowd || r.Bystanders > 0 {
 		perCell = 20
 	}
-	spec.Customize = func(t *topology.Topology) { t.Settings.SitesPerCell, t.Settings.VoterSpread = perCell, spread }
-	trips := choose(r, []testnet.Matrix{testnet.Reference(len(spec.Sites)), testnet.Uniform(len(spec.Sites), 20*time.Millisecond)})
+	spec.Customize = func(t *topology.Topology) {
+		t.Settings = topology.Settings{SitesPerCell: perCell, VoterSpread: spread, TTL: r.FleetTTL}
+	}
+	near := testnet.Uniform(len(spec.Sites), 20*time.Millisecond)
+	trips := choose(r, []testnet.Matrix{testnet.Reference(len(spec.Sites)), near})
+	if r.FleetTTL > 0 {
+		trips = near
+	}
 	r.say("fleet %v, spread %s, round trips %v", spec.Sites, spread, trips[0])
 	if r.network, err = testnet.New(trips); err != nil {
 		return spec, err
