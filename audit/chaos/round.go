@@ -43,6 +43,8 @@ type round struct {
 	together bool
 	// oneLink says that a fault breaks one link, between two sites or two regions, and nothing else.
 	oneLink bool
+	// staysSplit says that the round ends with the fleet half upgraded, and so not healthy.
+	staysSplit bool
 }
 
 // lostDiskBudget is a minority of the smallest group. The cluster is healthy again before it is renewed.
@@ -128,7 +130,7 @@ func (o *round) play(faultCount int) {
 		do()
 	}
 	ended := record.Now() + time.Second
-	if o.Bulk > 0 {
+	if o.Bulk > 0 && !o.staysSplit {
 		for _, home := range o.movedSince(o.status, o.awaitHealth()) {
 			o.moved[home] = true
 		}

@@ -35,6 +35,7 @@ func (r *run) upgrade() {
 	}
 	o := r.newRound(status)
 	o.cut, o.start, o.stop = true, 0, split
+	o.staysSplit = true
 	o.stopActor(choose(r, r.actors))
 	o.upgradeRegion(0)
 	o.steps = append(o.steps, step{at: split, what: "the fleet has been split for long enough", do: func() {}, ends: true})
