@@ -1,4 +1,5 @@
 // Languages compares a Go controller with Python and Java ones behind the sidecar, on three nodes on loopback.
+// With "-measure dark", which needs root, it darkens a region of a wide-area network instead.
 // All figures come from an observer's reads and watches. Run it at the top of the checkout:
 //
 //	make build java-programs && go run ./bench/languages
@@ -22,13 +23,14 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/testnet"
 )
 
 var (
 	binary    = flag.String("binary", "bin/kestrel", "the kestrel command")
 	classPath = flag.String("java", "bin/java:/usr/share/java/gson.jar", "the class path of Writer.java")
 	languages = flag.String("languages", "go,python,java", "which to measure")
-	measures  = flag.String("measure", "rate,pause,kill", "pipelined writes, and the write gaps after an owner's pause and death")
+	measures  = flag.String("measure", "rate,pause,kill", "pipelined writes, and the write gaps after an owner's pause and death; or only dark")
 	window    = flag.Int("window", 2048, "the writes in flight for the rate")
 	runs      = flag.Int("runs", 11, "the failovers for each gap")
 )
@@ -46,6 +48,8 @@ type bench struct {
 	dir      string
 	observer *client.Client
 	programs map[string][]string
+	// network is nil on loopback.
+	network *testnet.Network
 	// controllers counts those that have been started.
 	controllers int
 }
@@ -66,6 +70,9 @@ func run(args []string) (err error) {
 		return err
 	}
 	defer os.RemoveAll(b.dir)
+	if *measures == "dark" {
+		return b.compareInDarkness(ctx)
+	}
 	if b.Cluster, err = launch.Create(launch.Spec{Dir: filepath.Join(b.dir, "cluster"), Binary: *binary, Sites: []int{1, 1, 1}}); err != nil {
 		return err
 	}
@@ -105,8 +112,12 @@ func (b *bench) measure(ctx context.Context, measure, language string) (figures 
 		}
 		gaps[i] = gap.Seconds()
 	}
+	return summary(gaps), nil
+}
+
+func summary(gaps []float64) string {
 	slices.Sort(gaps)
-	return fmt.Sprintf("median %.3f s, from %.3f to %.3f", gaps[len(gaps)/2], gaps[0], gaps[len(gaps)-1]), nil
+	return fmt.Sprintf("median %.3f s, from %.3f to %.3f", gaps[len(gaps)/2], gaps[0], gaps[len(gaps)-1])
 }
 
 func (b *bench) rate(ctx context.Context, program []string) (figures string, err error) {
@@ -168,14 +179,14 @@ func (b *bench) controller(ctx context.Context, program []string, site int, args
 	b.controllers++
 	name := fmt.Sprint("writer-", b.controllers)
 	env := []string{"KESTREL_ADDR=" + b.Sites[site].Addr, "KESTREL_SOCKET=" + filepath.Join(b.dir, name), "PYTHONPATH=python"}
-	if _, err := start(ctx, env, *binary, "sidecar"); err != nil {
+	if _, err := b.start(ctx, b.Sites[site], env, *binary, "sidecar"); err != nil {
 		return nil, err
 	}
-	return start(ctx, env, slices.Concat(program, []string{name}, args)...)
+	return b.start(ctx, b.Sites[site], env, slices.Concat(program, []string{name}, args)...)
 }
 
 // start returns once a program has printed a line.
-func start(ctx context.Context, env []string, argv ...string) (*os.Process, error) {
+func (b *bench) start(ctx context.Context, site *launch.Site, env []string, argv ...string) (*os.Process, error) {
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	var complaint strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), env...), &complaint
@@ -183,7 +194,7 @@ func start(ctx context.Context, env []string, argv ...string) (*os.Process, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := command.Start(); err != nil {
+	if err := b.startAt(site, command); err != nil {
 		return nil, err
 	}
 	if !bufio.NewScanner(output).Scan() {
@@ -191,4 +202,11 @@ func start(ctx context.Context, env []string, argv ...string) (*os.Process, erro
 	}
 	go func() { _ = command.Wait() }()
 	return command.Process, nil
+}
+
+func (b *bench) startAt(site *launch.Site, command *exec.Cmd) error {
+	if b.network == nil {
+		return command.Start()
+	}
+	return b.network.Start(site.RegionIndex, command)
 }
