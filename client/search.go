@@ -74,6 +74,18 @@ type Host struct {
 	row *table.Row
 }
 
+// NewHost rebuilds a host that a search has found elsewhere, for [Session.Reserve]. It has no site, and its ages mean nothing.
+func NewHost(id string, attrs map[string]float64, labels map[string]string) (Host, error) {
+	row, err := table.NewRow(id, attrs, labels)
+	if err != nil {
+		return Host{}, failf(ErrInvalid, "%v", err)
+	}
+	return Host{ID: id, row: &row}, nil
+}
+
+// AgeNow is an upper bound on the report's age by now.
+func (h Host) AgeNow() time.Duration { return clock.Now().TrueAge(h.row.Born) }
+
 // Attr returns the exact value of an attribute.
 func (h Host) Attr(name string) (value float64, ok bool) {
 	field, ok := h.row.Find(name)
@@ -161,6 +173,8 @@ type Answer struct {
 	Pulls        []Pull
 	// At is the moment as of which the ages and the flags hold.
 	At time.Time
+	// FlagsLast is how much later the answer could have been handed over before another site counted as silent.
+	FlagsLast time.Duration
 }
 
 // Search returns the hosts that match a query. Their reports are at most five seconds old when it
@@ -264,10 +278,12 @@ func gapsOf(covers []handover.Cover) (gaps []Gap) {
 }
 
 func (e *searchStream) answer(cut *handover.Cut, at time.Time, now clock.Time) *Answer {
-	verdict := cut.Judge(handover.DecodeCovers(e.summary.Coverage, e.written), e.summary.Truncated, now)
+	covers := handover.DecodeCovers(e.summary.Coverage, e.written)
+	verdict := cut.Judge(covers, e.summary.Truncated, now)
 	answer := &Answer{
 		Count: verdict.Count, Incomplete: len(verdict.Missing) > 0, LimitReached: verdict.LimitReached,
 		UnknownNames: e.summary.UnknownNames, At: at, Missing: gapsOf(verdict.Missing), Absent: gapsOf(verdict.Absent),
+		FlagsLast: handover.StillCovered(covers, now),
 	}
 	census := e.summary.Census
 	answer.Census = Census{int(census.GetExpected()), int(census.GetSilent()), int(census.GetUnreachable()), int(census.GetUnreachableSites())}

@@ -72,6 +72,8 @@ type request struct {
 
 	Query   query            `json:"query"`
 	Amounts map[string]int64 `json:"amounts"`
+	Host    host             `json:"host"`
+	IDs     []string         `json:"ids"`
 	Hosts   []hostReport     `json:"hosts"`
 	AgeMs   uint32           `json:"age_ms"`
 

@@ -35,7 +35,7 @@ type message struct {
 	grant
 	Event, Error, Message string
 	ID                    uint64
-	Result                json.RawMessage
+	Item, Result          json.RawMessage
 	Leases                []grant
 	UntilUs               int64 `json:"until_us"`
 }

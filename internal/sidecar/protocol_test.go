@@ -1,6 +1,7 @@
 package sidecar_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -40,6 +41,7 @@ func TestProtocol(t *testing.T) {
 		"handoff":        aHandoffEndsItsBundleBeforeItsAnswer,
 		"inherit":        aBundleComesInOneEvent,
 		"cancel":         aCancelLeavesTheQueue,
+		"scan":           aScanExpiresWithItsReports,
 		"bad-input":      badInputCostsNoLease,
 	} {
 		running.Go(func() {
@@ -265,4 +267,26 @@ func TestListenReplacesOnlyADeadSocket(t *testing.T) {
 
 	_, err = sidecar.Listen("@"+path, 0o600)
 	require.ErrorIs(t, err, client.ErrInvalid)
+}
+
+func aScanExpiresWithItsReports(s scene) {
+	socket, _ := serve(s.T, s.Operator)
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
+		p := connect(s.T, socket)
+		measuredUs := p.clockUs() - 1e6
+		p.must("report", object{"hosts": []object{{"id": "scanned", "attrs": object{"cpu": 1}}}, "age_ms": 1000})
+		first := p.must("scan", object{"clock_us": p.clockUs()})
+		if first.Item == nil {
+			continue
+		}
+		var host, flags struct {
+			UntilUs int64 `json:"until_us"`
+		}
+		require.NoError(s, json.Unmarshal(first.Item, &host))
+		require.NoError(s, json.Unmarshal(p.next().Result, &flags))
+		require.LessOrEqual(s, host.UntilUs, measuredUs+5e6)
+		require.Less(s, flags.UntilUs, p.clockUs()+3e6)
+		return
+	}
+	s.Fatal("the host was never found")
 }

@@ -17,7 +17,10 @@ var clientCalls = map[string]func(*connection, context.Context, *request) (any, 
 	"fenced_put":    (*connection).fencedPut,
 	"fenced_delete": (*connection).fencedDelete,
 	"search":        (*connection).search,
+	"scan":          (*connection).scan,
 	"report":        (*connection).report,
+	"announce":      (*connection).announce,
+	"retire":        (*connection).retire,
 }
 
 func (c *connection) get(ctx context.Context, r *request) (any, error) {

@@ -66,6 +66,42 @@ func (c *connection) search(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	return resultOf(found, r.reading().at(found.At.Add(handOverTime))), nil
+}
+
+// scannedHost has its age as of UntilUs, when it becomes too old to visit.
+type scannedHost struct {
+	host
+	UntilUs int64 `json:"until_us"`
+}
+
+// scan runs ahead of the program's visits, so each host and the flags get all the time that they have left.
+// A report that is 1.2 s old at 7.0 s by the program's clock is sent as 4.9 s old at 10.7 s.
+func (c *connection) scan(ctx context.Context, r *request) (any, error) {
+	if r.ClockUs <= 0 {
+		return nil, errNoClock
+	}
+	q := r.Query.forClient()
+	if q.GroupBy != "" || len(q.Sum) > 0 {
+		return nil, invalidf("a scan visits hosts: search for totals")
+	}
+	q.MaxAge = handover.Window
+	found, err := c.Client.Scan(ctx, q, func(h client.Host) error {
+		// Read in this order, a pause between the two only makes the report older.
+		now := time.Now()
+		left := handover.Oldest - h.AgeNow()
+		item := scannedHost{hostOf(h), r.reading().at(now.Add(left))}
+		item.AgeMs = handover.Oldest.Milliseconds()
+		c.stream(r, item)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return resultOf(found, r.reading().at(found.At.Add(found.FlagsLast))), nil
+}
+
+func resultOf(found *client.Answer, untilUs int64) object {
 	hosts := make([]host, len(found.Hosts))
 	for i, h := range found.Hosts {
 		hosts[i] = hostOf(h)
@@ -81,8 +117,16 @@ func (c *connection) search(ctx context.Context, r *request) (any, error) {
 		"census": object{
 			"expected": census.Expected, "silent": census.Silent, "unreachable": census.Unreachable, "unreachable_sites": census.UnreachableSites,
 		},
-		"until_us": r.reading().at(found.At.Add(handOverTime)),
-	}, nil
+		"until_us": untilUs,
+	}
+}
+
+func (s *session) reserve(ctx context.Context, r *request) (any, error) {
+	chosen, err := client.NewHost(r.Host.ID, r.Host.Attrs, r.Host.Labels)
+	if err != nil {
+		return nil, err
+	}
+	return s.granted(s.Reserve(ctx, chosen, r.Amounts, r.Value))
 }
 
 func (s *session) place(ctx context.Context, r *request) (any, error) {
@@ -110,4 +154,12 @@ func (c *connection) report(ctx context.Context, r *request) (any, error) {
 		reports[i] = client.HostReport{ID: h.ID, Attrs: h.Attrs, Labels: h.Labels, Last: h.Last, Measured: measured}
 	}
 	return nil, c.Client.Report(ctx, reports...)
+}
+
+func (c *connection) announce(ctx context.Context, r *request) (any, error) {
+	return nil, c.Client.Announce(ctx, r.IDs...)
+}
+
+func (c *connection) retire(ctx context.Context, r *request) (any, error) {
+	return nil, c.Client.Retire(ctx, r.IDs...)
 }

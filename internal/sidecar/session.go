@@ -37,6 +37,7 @@ var sessionCalls = map[string]func(*session, context.Context, *request) (any, er
 	"create":          (*session).create,
 	"request":         (*session).request,
 	"place":           (*session).place,
+	"reserve":         (*session).reserve,
 	"write":           (*session).write,
 	"release":         (*session).release,
 	"handoff":         (*session).handoff,

@@ -1,5 +1,6 @@
 """Tests against a real sidecar, which KESTREL_BINARY runs for the node at KESTREL_ADDR."""
 
+import dataclasses
 import os
 import queue
 import signal
@@ -216,3 +217,48 @@ class ControllerTest(unittest.TestCase):
             self.eventually(offered)
             host, lease = session.place("", {"eggs": 2}, b"job")
             self.assertEqual((host.id, lease.held, lease.value), ("python-host", True, b"job"))
+
+    def test_reserve(self) -> None:
+        def offered() -> list[kestrel.Host]:
+            self.client.report(
+                "python-nest", {"twigs_capacity": 3}, {"reserve_in": os.environ["KESTREL_HOME"]}
+            )
+            return [host for host in self.client.search("").hosts if host.id == "python-nest"]
+
+        self.eventually(offered)
+        (host,) = offered()
+        with sidecar.Session(self.client, "reserver", ttl=10) as session:
+            lease = session.reserve(host, {"twigs": 2}, b"job")
+            self.assertEqual((lease.held, self.client.get(lease.key).value), (True, b"job"))
+            self.assertRaises(kestrel.Held, session.reserve, host, {"twigs": 2})
+            self.assertRaises(kestrel.Invalid, session.reserve, host, {"twigs": 0})
+            self.assertRaises(kestrel.Invalid, session.reserve, host, {"straw": 1})
+            self.assertRaises(
+                kestrel.Invalid, session.reserve, dataclasses.replace(host, id=""), {"twigs": 1}
+            )
+            self.assertEqual(session.leases, [lease])
+            lease.delete()
+            self.assertTrue(session.reserve(host, {"twigs": 3}).held)
+        self.assertRaises(kestrel.Invalid, self.session("pooled").reserve, host, {"twigs": 1})
+
+    def test_scan(self) -> None:
+        def visited() -> list[str]:
+            for scales in range(3):
+                self.client.report(f"python-{scales}", {"scales": scales})
+            hosts: list[kestrel.Host] = []
+            answer = self.client.scan("scales > 0", hosts.append, order_by="scales", descending=True)
+            self.assertEqual(answer.hosts, [])
+            return [host.id for host in hosts if 0 <= host.age_ms < 3000]
+
+        self.eventually(lambda: visited() == ["python-2", "python-1"])
+        self.assertRaises(ZeroDivisionError, self.client.scan, "", lambda _: 1 / 0)
+        self.assertRaises(kestrel.Invalid, self.client.scan, "scales <", print)
+
+    def test_announce_and_retire(self) -> None:
+        hosts = [f"python-coming-{number}" for number in range(100)]
+        self.client.announce(*hosts)
+        self.eventually(lambda: self.client.search("").census.silent >= len(hosts))
+        self.assertTrue(self.client.search("").incomplete)
+        self.client.retire(*hosts)
+        self.eventually(lambda: self.client.search("").census.silent < len(hosts))
+        self.assertRaises(kestrel.Invalid, self.client.announce, "")

@@ -126,3 +126,22 @@ class ScriptedTest(unittest.TestCase):
             )
             self.lines.close()
         self.assertEqual([host.id for host in search.result().hosts], ["fresh"])
+
+    def test_a_scan_that_was_held_up_is_incomplete(self) -> None:
+        for host_until, flags_until, ages, missing in (
+            (103, 101, [1900], []),
+            (100, 101, [], ["*"]),
+            (103, 100, [1900], ["*"]),
+        ):
+            visited: list[kestrel.Host] = []
+            scan = self.threads.submit(self.client.scan, "", visited.append)
+            self.accept()
+            call = self.expect("scan")["id"]
+            host = {"id": "host", "site": "here", "age_ms": 4900, "attrs": {}, "labels": {}}
+            flags = {"incomplete": False, "missing": [], "absent": [], "limit_reached": False}
+            flags |= {"hosts": [], "totals": [], "census": vars(kestrel.Census())}
+            self.send(id=call, item={"until_us": host_until * SECOND, **host})
+            self.send(id=call, result={"until_us": flags_until * SECOND, **flags})
+            self.lines.close()
+            self.assertEqual((scan.result().incomplete, scan.result().missing), (bool(missing), missing))
+            self.assertEqual([host.age_ms for host in visited], ages)

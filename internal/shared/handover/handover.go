@@ -70,6 +70,17 @@ func DecodeCovers(coded []*kestrelv1.Coverage, base clock.Time) []Cover {
 	return covers
 }
 
+// StillCovered is how long until the first of the covers without a gap falls silent. With batches of 0.4 and 1.2 s ago, that is 1.8 s.
+func StillCovered(covers []Cover, now clock.Time) time.Duration {
+	left := Covered
+	for _, cover := range covers {
+		if cover.Gap == kestrelv1.Coverage_NONE {
+			left = min(left, Covered-now.Sub(cover.Cut))
+		}
+	}
+	return max(left, 0)
+}
+
 // Cut decides the fate of one answer's rows, in order, and then of the answer.
 type Cut struct {
 	limit   int

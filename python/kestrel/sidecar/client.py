@@ -4,7 +4,7 @@ import dataclasses
 import math
 import os
 from base64 import b64decode
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
@@ -14,7 +14,7 @@ from ..clock import now
 from ..errors import Invalid, Refused, Unknown
 from .wire import Connection, Message, checked, clock_us
 
-_WRITES = {"fenced_put", "fenced_delete", "report"}
+_WRITES = {"fenced_put", "fenced_delete", "report", "announce", "retire"}
 _SEARCH_ATTEMPTS = 3
 
 
@@ -122,6 +122,14 @@ class Client:
             "report", hosts=[{"id": host, "attrs": dict(attrs), "labels": dict(labels or {}), "last": last}]
         )
 
+    def announce(self, *hosts: str) -> None:
+        """Say that hosts are about to report. From now on, an answer that lacks their reports is flagged."""
+        self._call("announce", ids=hosts)
+
+    def retire(self, *hosts: str) -> None:
+        """Say that hosts have stopped reporting, so that their silence flags no answer."""
+        self._call("retire", ids=hosts)
+
     def search(
         self,
         query: str,
@@ -152,6 +160,42 @@ class Client:
             if clock_us() < found["until_us"]:
                 return answer
         raise Refused("each answer was too old by the time that it had been read: ask for fewer hosts")
+
+    def scan(
+        self,
+        query: str,
+        visit: Callable[[Host], object],
+        limit: int = 0,
+        *,
+        order_by: str = "",
+        descending: bool = False,
+        among_best: int = 0,
+        max_per: tuple[str, int] = ("", 0),
+        near: str = "",
+        trust_near_clocks: bool = False,
+        sites: Sequence[str] = (),
+        regions: Sequence[str] = (),
+    ) -> Answer:
+        """Search, but call visit with each host as it arrives, and return an answer without hosts.
+
+        Each report is at most 5 s old when it is visited, so a slow visit makes the answer incomplete.
+        """
+        terms: Message = {"where": query, "limit": limit, "sites": sites, "regions": regions}
+        terms |= {"order_by": order_by, "descending": descending, "among_best": among_best, "near": near}
+        terms |= {"per": max_per[0], "max_per": max_per[1], "trust_near_clocks": trust_near_clocks}
+        skipped = False
+        with closing(self._answers("scan", query=terms)) as answers:
+            while item := (answer := next(answers)).get("item"):
+                left_us = item["until_us"] - clock_us()
+                if left_us > 0:
+                    item["age_ms"] -= left_us // 1000
+                    visit(host_of(item))
+                else:
+                    skipped = True
+        found = answer["result"]
+        if skipped or clock_us() >= found["until_us"]:
+            found |= {"incomplete": True, "missing": sorted({"*", *found["missing"]})}
+        return _answer(found)
 
     def _call(self, call: str, **fields: object) -> Any:  # noqa: ANN401
         with closing(self._answers(call, **fields)) as answers:

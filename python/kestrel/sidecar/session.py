@@ -109,6 +109,17 @@ class Session:
         """Recall a record and its bundle from an owner in this session's pool. Any other gives Held."""
         return self._ask({"call": "request", "key": key}, key, timeout)
 
+    def reserve(
+        self, host: Host, amounts: Mapping[str, int], value: bytes = b"", *, timeout: float | None = None
+    ) -> Lease:
+        """Take amounts of a host that a search has found, for as long as the lease, or raise Held.
+
+        After any error nothing stays reserved. The session must have no pool.
+        """
+        chosen = {"id": host.id, "attrs": host.attrs, "labels": host.labels}
+        request = {"call": "reserve", "host": chosen, "amounts": dict(amounts), "value": checked(value)}
+        return self._await_grant(request, lambda grants: self._known(grants[0]), timeout)
+
     def place(
         self,
         query: str,

@@ -2,6 +2,7 @@ package com.example.kestrel;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The result of a search. One that is neither incomplete nor at its limit holds every host that has kept reporting,
@@ -13,6 +14,11 @@ import java.util.Map;
 public record Answer(
         List<Host> hosts, boolean incomplete, List<String> missing, List<String> absent, boolean limitReached,
         Census census, List<Total> totals) {
+    Answer cutShort() {
+        List<String> lacking = Stream.concat(Stream.of("*"), missing.stream()).distinct().toList();
+        return new Answer(hosts, true, lacking, absent, limitReached, census, totals);
+    }
+
     /** The hosts of the places that were asked. Those expected include the silent and the unreachable. */
     public record Census(int expected, int silent, int unreachable, int unreachableSites) {}
 

@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The sidecar at a socket. Each call has a connection of its own, so there is nothing to close. */
@@ -115,16 +116,54 @@ public final class Client {
         }
     }
 
+    /** Says that hosts are about to report. From now on, an answer that lacks their reports is flagged. */
+    public void announce(String... hosts) {
+        call(new Request("announce").with("ids", List.of(hosts)), Reason.UNKNOWN);
+    }
+
+    /** Says that hosts have stopped reporting, so that their silence flags no answer. */
+    public void retire(String... hosts) {
+        call(new Request("retire").with("ids", List.of(hosts)), Reason.UNKNOWN);
+    }
+
     /** Finds hosts whose reports match and are at most 5 s old when this returns. */
     public Answer search(Query query) {
         for (int attempt = 0; attempt < SEARCH_ATTEMPTS; attempt++) {
             JsonElement result = call(new Request("search").with("query", query.terms), Reason.REFUSED);
             Answer answer = Json.GSON.fromJson(result, Answer.class);
-            if (Clock.SYSTEM.micros() < result.getAsJsonObject().get("until_us").getAsLong()) {
+            if (microsLeft(result) > 0) {
                 return answer;
             }
         }
         throw new KestrelException(Reason.REFUSED, "each answer was too old once it was read: ask for fewer hosts");
+    }
+
+    /**
+     * Is like {@link #search}, but visits each host as it arrives, and returns an answer without hosts. Each report
+     * is at most 5 s old when it is visited, so a slow visit makes the answer incomplete.
+     */
+    public Answer scan(Query query, Consumer<Answer.Host> visit) {
+        boolean skipped = false;
+        JsonObject message;
+        try (var connection = new Connection(socket)) {
+            message = connection.ask(new Request("scan").with("query", query.terms), Reason.REFUSED);
+            for (; message.has("item"); message = connection.answer()) {
+                Answer.Host host = Json.GSON.fromJson(message.get("item"), Answer.Host.class);
+                long leftMicros = microsLeft(message.get("item"));
+                if (leftMicros > 0) {
+                    long ageMs = host.ageMs() - leftMicros / 1000;
+                    visit.accept(new Answer.Host(host.id(), host.site(), ageMs, host.attrs(), host.labels()));
+                } else {
+                    skipped = true;
+                }
+            }
+        }
+        Answer answer = Json.GSON.fromJson(message.get("result"), Answer.class);
+        return skipped || microsLeft(message.get("result")) <= 0 ? answer.cutShort() : answer;
+    }
+
+    private static long microsLeft(JsonElement perishable) {
+        return perishable.getAsJsonObject().get("until_us").getAsLong() - Clock.SYSTEM.micros();
     }
 
     private JsonElement call(Request request, Reason unanswered) {

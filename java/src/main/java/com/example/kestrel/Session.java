@@ -90,6 +90,14 @@ public final class Session implements AutoCloseable {
         return ask(new Request("request").with("key", key), options).get(0);
     }
 
+    /**
+     * Takes amounts of a host that a search has found, for as long as the lease, or fails with {@code HELD}. After
+     * any error nothing stays reserved. The session must have no pool.
+     */
+    public Lease reserve(Answer.Host host, Map<String, Long> amounts, byte[] value) {
+        return ask(new Request("reserve").with("host", host).with("amounts", amounts).with("value", value)).get(0);
+    }
+
     /** Reserves amounts of a host that matches, and saves a value with them. The session must have no pool. */
     public Reservation place(Query query, Map<String, Long> amounts, byte[] value) {
         Request request = new Request("place").with("query", query.terms).with("amounts", amounts).with("value", value);

@@ -256,4 +256,35 @@ final class ControllerTest {
         assertEquals("java-host", reservation.host().id());
         assertTrue(reservation.lease().held());
     }
+
+    @Test
+    void scanAndReserve() throws InterruptedException {
+        var labels = Map.of("reserve_in", System.getenv("KESTREL_HOME"));
+        List<Answer.Host> hosts = new ArrayList<>();
+        eventually(() -> {
+            client.report(new Report("java-pot", Map.of("mugs_capacity", 3.0), labels, false));
+            assertEquals(List.of(), client.scan(new Query("mugs_capacity = 3"), hosts::add).hosts());
+            return !hosts.isEmpty();
+        });
+        Answer.Host host = hosts.get(0);
+        assertEquals("java-pot", host.id());
+        assertFails(Reason.INVALID, () -> client.scan(new Query("").groupBy("site"), hosts::add));
+
+        Session session = open(controller("a").pool(""));
+        Lease lease = session.reserve(host, Map.of("mugs", 2L), VALUE);
+        assertArrayEquals(VALUE, client.get(lease.key()).value());
+        assertFails(Reason.HELD, () -> session.reserve(host, Map.of("mugs", 2L), VALUE));
+        assertFails(Reason.INVALID, () -> session.reserve(host, Map.of("jugs", 1L), VALUE));
+        lease.delete();
+        assertTrue(session.reserve(host, Map.of("mugs", 3L), VALUE).held());
+    }
+
+    @Test
+    void announceAndRetire() throws InterruptedException {
+        String[] hosts = LongStream.range(0, 100).mapToObj(number -> "java-coming-" + number).toArray(String[]::new);
+        client.announce(hosts);
+        eventually(() -> client.search(new Query("")).census().silent() >= hosts.length);
+        client.retire(hosts);
+        eventually(() -> client.search(new Query("")).census().silent() < hosts.length);
+    }
 }

@@ -18,6 +18,8 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -169,5 +171,29 @@ final class ScriptedTest {
         }
         connection = sessions;
         assertEquals("h" + Long.MAX_VALUE, search.get().hosts().get(0).id());
+    }
+
+    @Test
+    void aScanThatWasHeldUpIsIncomplete() throws Exception {
+        long later = Clock.SYSTEM.micros() + 100_000_000;
+        assertScan(later, later, 1, List.of());
+        assertScan(1, later, 0, List.of("*"));
+        assertScan(later, 1, 1, List.of("*"));
+    }
+
+    private void assertScan(long hostUntil, long flagsUntil, int visits, List<String> missing) throws Exception {
+        SocketChannel sessions = connection;
+        List<Answer.Host> visited = new ArrayList<>();
+        Future<Answer> scan = threads.submit(() -> client.scan(new Query(""), visited::add));
+        accept();
+        long id = expect("scan");
+        send("{'id': %d, 'item': {'id': 'host', 'age_ms': 100000, 'until_us': %d}}", id, hostUntil);
+        send("{'id': %d, 'result': {'missing': [], 'until_us': %d}}", id, flagsUntil);
+        connection.close();
+        connection = sessions;
+        assertEquals(missing, scan.get().missing());
+        assertEquals(!missing.isEmpty(), scan.get().incomplete());
+        assertEquals(visits, visited.size());
+        visited.forEach(host -> assertTrue(host.ageMs() >= 0 && host.ageMs() < 60_000));
     }
 }
