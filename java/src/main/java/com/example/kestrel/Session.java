@@ -43,6 +43,7 @@ public final class Session implements AutoCloseable {
         opening = controller.opening(true);
         openingDrained = controller.opening(false);
         beliefs = new Beliefs(controller, lease -> link.tell(new Request("finished").about(lease)));
+        warmUp();
         link = open();
         Threads.start("kestrel-reader", this::run);
         Threads.start("kestrel-pulse", this::pulse);
@@ -230,6 +231,18 @@ public final class Session implements AutoCloseable {
             }
         }
         return versions;
+    }
+
+    /**
+     * Takes a sample grant into beliefs that are thrown away, and sends nothing. The JVM would otherwise load and link
+     * 200 classes in a standby's first failover, which takes 50 ms of an idle core.
+     */
+    private void warmUp() {
+        var grant = new Lease.Grant("home/sample", 1, new byte[1], 1, "", true, false);
+        List<Lease> sample = leasesOf(Json.GSON.toJsonTree(List.of(grant)));
+        var unused = new Beliefs(new Controller("sample"), lease -> { });
+        unused.setDeadline(Long.MAX_VALUE);
+        unused.grant(sample);
     }
 
     private Link open() {
