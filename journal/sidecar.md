@@ -54,7 +54,48 @@ A gap runs from the owner's fault until a watch sees the heir's first write.
 | Gap after a kill, median of three | 0.012 s | 0.017 s | 0.082 s |
 | Gap after a pause, median of three | 6.82 s | 6.59 s | 6.68 s |
 
-The last row compares nothing. The owners were 3 to 4 s old, and a session's first permit then lasted its whole 10 s. It has not been measured since.
+The last row compares nothing. The owners were 3 to 4 s old, and a session's first permit then lasted its whole 10 s.
+
+## Checked again, after liveness had changed
+
+A model that had written none of this checked it, on three cores of a busy machine. [The manual](../docs/performance.md#python-and-java) has the figures.
+
+| Check | Result |
+|---|---|
+| `make audit-sidecars`, once | Every promise held in 610,000 entries, with 153 grants pushed to Java and 139 to Python |
+| `make audit-languages`: a dark region, a killed sidecar and a JVM paused for 10 s | Held, before and after the changes below |
+| Write gaps within 0.1 s of Go's in a dark region | **Java missed,** and is mended |
+| Writes a second | **Java missed twice** in 20 runs on disk |
+| Gap after a pause, median of three, beside an audit | Go 1.57 s, Python 1.75 s, Java 1.64 s. These runs are not paired, and a fault falls anywhere in a renewal's 0.2 s |
+| `leader.Run` on a cut | 2.39 s, as before |
+| Installing outside the checkout | pip from a git URL and from a wheel; Maven from a clone, and the example against that jar |
+
+**A Java standby was cold.** All languages fail over in the same darkness, since the election varies by more than the 0.1 s in question. Java came 0.153, 0.130 and 0.120 s
+after Go, and Python at most 0.013 s. `-Xlog:class+load` showed 201 classes between the first grant and its write: Gson's reflection, annotations' proxies, and the method handles
+of a record's `hashCode`. That took 52 ms in one JVM alone, and three shared the cores. Parsing and hashing by hand was not tried, as the next lambda or record would bring the cost back.
+A session now takes a sample grant as it opens. That leaves 11 classes, and Java comes 0.017, 0.013 and 0.010 s after Go. A program's own work is still cold the first time.
+
+**The slow rate was not Java's.** One run gave 8,800 writes a second, and the first guess was a lost lease. Fourteen more gave 56,000 to 108,000. Sampling each half second
+then caught slumps in all three languages under one fence: Go fell from 95,000 to 7,000, and Java's run gave 11,200. With the data in memory none of nine runs slumped,
+while a small sync on the shared disk took from 1 to 52 ms. So the disk is the likely cause, though no slump was caught beside that probe.
+
+**A second fault is slow.** In the audit, a JVM that paused alone lost its record after 1.8 s. With a region going dark within 3 s that took 5.7 and 5.8 s, and a killed sidecar's
+records took 8.2 and 10.1 s. That keeps the promise of 15 s. It looks like permits running out in place of withdrawals, and was not traced.
+
+## Scan and Reserve
+
+The sidecar runs up to 1 MB ahead of a scan's visits, so Go's cut at the visit no longer bounds a report's age.
+
+| Option | Verdict |
+|---|---|
+| A search's 0.3 s for each host | Not built. 1 MB is thousands of hosts, so visits of 0.1 ms would lose some |
+| Acknowledge each host | Not built. It costs a round trip for each |
+| **Send each host, and the flags, with the time that they have left** | Chosen. It needed `Host.AgeNow` and `Answer.FlagsLast` in Go |
+
+Python scanned 5,000 hosts, each of which reported its own clock, in 0.06 s. With visits that took 1.2 s in all, the answer was still complete. With 2 ms each, it visited 1,846
+and was flagged; the oldest report was truly 4.86 s old. No stated age was below the true one.
+
+For `reserve` the program sends the host back, and `client.NewHost` rebuilds it. Searching for it again would cost the round trip that `Reserve` exists to spare.
 
 ## Not deleted
 
