@@ -62,7 +62,7 @@ check recovery 0 N=4 TERMS=3 STANDS=3 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEAT
 for broken in 0 16; do check recovery $broken N=5 TERMS=3 STANDS=7 ROLLED=0 WIPED=0 REBOOTS=0 PARKED=1 RESEATED=1 ABSENT=24; done
 
 check permit 0
-for broken in 1 2 3 4 5 6 7; do check permit $broken; done
+for broken in 1 2 3 4 5 6 7 8 9; do check permit $broken; done
 
 check move 0 N=3 EPOCHS=4
 for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
