@@ -65,6 +65,10 @@ Only the threads are kept; `experiments/swamped-scheduling.patch` has the switch
 
 Without it, one run of three evicted a healthy owner. A follower proposed the expiry, 1.5 s after an election at the end of the squeeze.
 
+With it, `starved-fleet-keeps-cut-owner` took 25 and 26 s on cores that spinners filled, which was until they stopped, and 11 s without it. That cell saves all other touches in time.
+So the excuse now holds only while the cell sees touches late: most are missing, or one has lately come over 5 s after the last. Four such runs took 11.0 to 11.6 s, and five of `squeeze` evicted nobody.
+Counting lateness from when a touch is due, and for 20 s, left three runs of four at 22 s.
+
 ## What an attachment costs
 
 A profile of 200 sessions in about 12 cells each showed no one cost. Some fifteen loops visited every attachment at every renewal, each with a cold cache.

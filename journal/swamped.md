@@ -19,7 +19,7 @@ A node that is starved while its machine is over 90% busy is *swamped*. Whatever
 | It takes no guest | 61, 148, 100 |
 
 The evictions were mostly proposed by followers. Their leader committed, but slowly, and we infer that touches waited at it until the permits ran out. No later run had one.
-The price: while voters are swamped, an owner that renews and cannot write is not ended. One that its sponsors miss still is.
+The price: while voters are swamped [and see touches late](asking-once.md#the-excuse-for-swamped-cells-stays), an owner that renews and cannot write is not ended. One that its sponsors miss still is.
 
 During the squeeze 2 to 12% is saved, against a target of 25%. The load and the router take 40% of what is left, and plain nodes nearly all the rest.
 With a fifth taken, 89% was saved with the write beat, and 51% before it, one run each.

@@ -52,7 +52,7 @@ func (c *Cell) SetTime(now time.Duration) {
 	c.Replica.SetTime(now)
 	c.pauseFeeds()
 	// A cell whose machines are swamped may commit, and yet leave touches unread for longer than a permit lasts.
-	swamped := c.Swamped() && (c.Leading() || c.LeaderStarved())
+	swamped := c.Swamped() && (c.Leading() || c.LeaderStarved()) && c.register.DelaysTouches()
 	c.register.SetTime(now, c.hearsMajority(), c.servesTouches() && !swamped)
 }
 

@@ -261,3 +261,17 @@ func TestANewSessionOnALossyWayHasTimeToWork(t *testing.T) {
 	}
 	require.True(t, s.believes, &s.story)
 }
+
+func TestACellDelaysTouchesOnlyWhileItSeesThemLate(t *testing.T) {
+	s := newStage(t)
+	after := func(commands ...string) bool {
+		for _, command := range commands {
+			s.play(strings.Fields(command))
+		}
+		return s.register.DelaysTouches()
+	}
+	require.False(t, after("start 1.7s", "run 3.5s"))
+	require.True(t, after("cut node cell", "run 6s"), "all are missing")
+	require.True(t, after("heal", "run 10s"), "one has come late")
+	require.False(t, after("run 15s"))
+}

@@ -24,6 +24,9 @@ type Register struct {
 	now   time.Duration
 	// outOfTouchAt is when the replica last heard no majority.
 	outOfTouchAt time.Duration
+	// lateTouchAt is when a touch last came late. mostAreLate is as of the last judging.
+	lateTouchAt time.Duration
+	mostAreLate bool
 	// saves has, oldest first, when the recent entries with touches were logged.
 	saves []save
 	// served adds up the time for which the cell has been serving, which it has without a break since servingSince.
@@ -111,7 +114,7 @@ const (
 
 // NewRegister returns an empty register.
 func NewRegister(now time.Duration) *Register {
-	return &Register{entries: map[lease.SessionID]*entry{}, now: now, servedAt: now, outOfTouchAt: longAgo}
+	return &Register{entries: map[lease.SessionID]*entry{}, now: now, servedAt: now, outOfTouchAt: longAgo, lateTouchAt: longAgo}
 }
 
 // SetTime comes before the calls of that time, which must have been read after their entries and messages came.
@@ -291,6 +294,9 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
 	e.add(permit)
 	e.narrow = part.Narrow
+	if loggedAt-max(e.touchedAt, e.attachedAt) > touchEvery+2*touchGap {
+		r.lateTouchAt = r.now
+	}
 	if e.heardAt == longAgo && loggedAt > e.dueAt {
 		e.heardAt = loggedAt
 		e.servedWhenHeard = r.served
@@ -465,6 +471,10 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 // Len counts the sessions.
 func (r *Register) Len() int { return len(r.order) }
 
+// DelaysTouches reports whether a touch that is missing may only be waiting: most are missing, or in the last 10 s one has
+// come over 2 s late. A cell that saves all the others in time has no such excuse, however short of time its machines are.
+func (r *Register) DelaysTouches() bool { return r.mostAreLate || r.now-r.lateTouchAt < permitTime }
+
 // judgeSelf counts the late sessions that their sponsors do not miss. If they are many, the fault is likely the cell's.
 // If none is in time there is no heir either, and service counts anew, for about a minute.
 func (r *Register) judgeSelf() {
@@ -478,6 +488,7 @@ func (r *Register) judgeSelf() {
 			timely++
 		}
 	}
+	r.mostAreLate = late > timely
 	r.behind = r.Starved && late > max(timely, leastCrowd)
 	if timely > 0 || late <= leastCrowd {
 		return
