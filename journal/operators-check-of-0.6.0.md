@@ -34,4 +34,5 @@ Some 50 mistakes in flags, names, prefixes, cursors and files each got a clear a
 7. **The manual had a change arrive "within about 0.3 s".** In five samples the median was 0.11 to 0.19 s, and p99 0.22 to 0.55 s. A node asks each cell every 0.2 s; the rest was not traced. The manual has these figures now.
 8. **The manual had all records fail back after an undo.** Those that a controller has only inherited do not, as after a restore. It says so now.
 
-Fixes 1 and 2 were also seen on the restored fleet. The others have only their tests.
+Fixes 1 and 2 were also seen on the restored fleet. After the last fix, a new fleet repeated the retirement, the drain, the disaster and the restore: each record moved once,
+the pool stayed retired, and 0.33 s was lost. `audit-evacuation`, `drill evacuate` and 16 cases of drains and status passed.

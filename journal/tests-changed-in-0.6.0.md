@@ -56,7 +56,7 @@ Two abilities are gone by design, and the changelog says so: a group no longer g
 
 ## The second review
 
-This one is model-made too, and covers what was modified between `d028d2db` and `7931a57e`. No test or case was deleted, and no case's script that existed before was changed.
+This one is model-made too, and covers what was modified between `d028d2db` and `a6f3f4a6`. No test or case was deleted, and no case's script that existed before was changed.
 
 | Weaker | Verdict |
 |---|---|
@@ -74,7 +74,7 @@ This one is model-made too, and covers what was modified between `d028d2db` and 
 | The scripts of permits, and their `TestTimings` | Fewer datagrams, and an owner that should go goes 2 s sooner. `trialTime` is the 4 s that `deafAfter` was |
 | The transport's counts of handshakes, and its lane that is put off | The same count. The choice of lane moved from the test into the product |
 | The drills' least round trip | The same for three or five voters |
-| The audit | It has new faults and rules. Its watches leave out only a new class of records, which their writer judges |
+| The audit | It has new faults and rules. Its watches leave out only a new class of records, which their writer judges. With `-bulk` it no longer awaits health halfway through an upgrade from 0.5.0, when the fleet is split by design |
 | The other 11 cases that left the known issues | Unchanged, and must now pass |
 | The rest | New rows and assertions, or a new name, field or package |
 
