@@ -147,10 +147,13 @@ func TestGrantedValuesThatAreNotReadHoldBoundedMemory(t *testing.T) {
 	require.NoError(t, err)
 	operations := slices.Repeat([]*kestrelv1.Operation{{Kind: &kestrelv1.Operation_Acquire{Acquire: acquire}}}, repeats)
 	require.NoError(t, stream.Send(&kestrelv1.OperateRequest{Session: opened.Session, Operations: operations}))
-	require.Eventually(t, func() bool { _, err := deaf.Acquire(t.Context(), acquire); return err != nil }, patience, interval)
+	_, err = stream.Header()
+	require.NoError(t, err)
 	// This one is answered after all the repeats.
 	_, err = reader.Acquire(t.Context(), &kestrelv1.AcquireRequest{Session: opened.Session, Key: "r0-s0/small"})
 	require.NoError(t, err)
+	// Any sooner, this value would hold the place that it then finds free.
+	require.Eventually(t, func() bool { _, err := deaf.Acquire(t.Context(), acquire); return err != nil }, patience, interval)
 	values := 0
 	for results := 0; results < repeats; {
 		response, err := stream.Recv()
