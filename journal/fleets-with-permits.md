@@ -90,3 +90,10 @@ In the calm, nodes still counted 12,000 handshakes a second. We suspect handoffs
 ## Small machines and full links again
 
 We ask question 1 of the same build, with and without loss. Beside it, two fleets of 800 grown sites ask whether the [rule for full links](full-links.md) ends the collapse on 28 machines of eight cores, and whether twice the links are enough.
+
+At `e5be7977` both runs on small machines passed, with a write gap of 3.58 s at p99 for cells of 20 sites and 2.53 s for five. The busiest machine was at 0.8 of its core in the calm. So we did not go on to 1,000.
+
+Neither grown fleet reached its verdict in our 240 s. On 28 machines the log's queues stayed at 0.5 GB, but 8 GB then waited on the connections for requests, and it collapsed as before. Pushes of grants now wait too.
+On 56 machines of four cores it saved 109,000 to 164,000 writes a second throughout, of 133,000 offered, though some healthy sessions were ended.
+
+So links were the limit. We ask the whole grown fleet once more, on 256 machines of four cores, and beside it the small machines with loss.

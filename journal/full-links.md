@@ -10,7 +10,7 @@ and a deposed leader's appends stayed queued. The queue then hid the probes by w
 
 ## The rule
 
-A full link carries each entry once. Appends wait in the replica while 1 MB waits in the peer's connections, and there a repeat takes their place. A probe that is repeated leaves out the entries that are on their way.
+A full link carries each entry once. Appends wait in the replica while 1 MB waits in the peer's connections, and there a repeat takes their place. A probe that is repeated leaves out the entries that are on their way. Pushes of grants wait in the same way, which we have not timed.
 
     kestrel drill region-dark --sites 5 --sites-per-cell 5 --controllers 10 --records 45000 --writes 2000 --value-bytes 200 --max-value-bytes 4096 --site-bandwidth B --fault-for 15s
 
@@ -23,4 +23,4 @@ A full link carries each entry once. Appends wait in the replica while 1 MB wait
 ## What is left
 
 Those loads leave a link almost no slack, so returned voters take minutes to catch up, and no run reached its verdict. Owners are still in doubt now and then, and leaders still give way.
-A leader's credit never falls below 2.5 MB, and modest sessions pass it. Pushes of grants have no such rule.
+A leader's credit never falls below 2.5 MB, and modest sessions pass it.
