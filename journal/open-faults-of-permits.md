@@ -43,4 +43,5 @@ We also tried to have a cell that hears all its voters wait as long as it had be
 
 With retractions and quicker pre-votes, 1 failed. After an outage, every voter had installed a snapshot, and so assumed a new permit. The grant took just over 15 s.
 
-Later, 1 of 3,000 failed. The owner had been cut off for 2 s, as had its cell. The old leader seems to have proposed the expiry as the network healed, just before the retractions came.
+Later, 3 of 5,000 failed. In two, the owner had been cut off for about 2 s. The leader seems to have proposed the expiry as the network healed, just before the retractions came.
+In the third, one entry has a release and then its session's detach, and the check of moves still expects the session to own the record. That looks like a fault of the check.
