@@ -97,3 +97,13 @@ Neither grown fleet reached its verdict in our 240 s. On 28 machines the log's q
 On 56 machines of four cores it saved 109,000 to 164,000 writes a second throughout, of 133,000 offered, though some healthy sessions were ended.
 
 So links were the limit. We ask the whole grown fleet once more, on 256 machines of four cores, and beside it the small machines with loss.
+
+At `6dc3d7ad` the small machines passed twice with 1% loss, in 3.53 and 3.78 s at p99. The grown fleet was set up in 65 s, served its 500,000 writes a second, moved all 1,336,329 records and recovered.
+**It still failed:** 602 grants took up to 15.7 s, 490 leases moved wrongly, 19,141 writes and 74 searches failed, and the write gap was 3.8 s at p50 and 28 at p99. There were 334,711 doubts.
+Machines were 63% busy in the calm, and the busiest 94%. We have not traced the slow cells. Regions that are far from others get few voters, so the rest need more machines for their sites.
+
+## Next
+
+- Why first writes took 18 s more than their grants in the grown fleet.
+- Leaders still give way in turn on congested links, and sessions at a neighbour seem to poll their first node with reads.
+- All these runs had a [fault in the sponsors' patience](patience-of-the-crowd.md#a-fault-in-the-first-version).

@@ -522,3 +522,47 @@ In one run on three loopback nodes, on four cores of a busy machine, 64,000 reco
 A calm write takes 17 ms beyond the quorum's round trip at p50, and 35 ms at p99. Twelve `blips` drills of 25 s had no doubt, false failover or failed write.
 
 Beside etcd, on `7d4d27f`, the write gap's p99 was 2.03, 2.10 and 2.43 s, against the hand-made recipe's 3.18, 3.30 and 3.57.
+
+## Large fleets on 0.4.0
+
+### On sixty one-core machines
+
+All six runs passed, taking turns between the releases.
+
+| Three runs | 0.4.0 | 0.3.0 | Target |
+|---|---|---|---|
+| Write gap, p50 | 2.60, 2.24, 2.28 s | 3.21, 3.22, 3.24 s | |
+| Write gap, p99 | **3.32, 2.89, 2.71 s** | 4.55, 4.02, 4.13 s | 2.5 s |
+| Stall, p99 | 0.50, **0.93**, 0.35 s | 0.61, 0.72, 0.62 s | 0.5 s |
+| Machines busy in the calm, mean | **34, 35, 35%** | 33% | 25% |
+| The busiest | **64, 72, 86%** | 89, 78, 76% | 45% |
+
+In the calm a node with no replica takes **45 to 48 MB and 3%** of a core, against targets of 40 MB and 2%. A cell's leader takes 13 to 16%.
+
+### At 3,000 sites
+
+**Every run at this size failed.** Regions are 80 to 250 ms apart, and the first is lost. Each figure is one run.
+
+| Machines | Fault | Write gap, p99 | Target | False failovers | Violations |
+|---|---|---|---|---|---|
+| 1,000 of one core | Dark | **3.13, 4.69, 6.25 s** | 3 s | **494, 2, 1** | 0 |
+| | Cut off alive | **3.96 s** | 3 s | **2** | 0 |
+| 128 of four cores | Dark | **5.50, 3.66, 9.18 s** | 1.9 s | **188,252; 355,803; 176,473** | **3**, 0, 0 |
+| | Cut off alive | **3.12 s** | 1.9 s | **91,782** | **2** |
+
+On 128 machines this is a regression: 0.3.0 passed the dark run there, with a gap of 3.97 s. Nearly all the false failovers came 4 to 16 s after the region returned. Three violations are grants that took over 15 s.
+Two concern one record, whose final value and owner its controller's history lacked. It was read 7 s after that history had closed, a flaw of the drill that was mended for the second dark run.
+A node with no replica takes **72 MB and 3.7%** of a core at this size.
+
+### 1,000 sites on one machine
+
+This load fills all 32 cores, and the result follows how much time the host withholds. **It usually fails**, and so does 0.3.0.
+
+| Host withheld | Write gap, p99 (target 3 s) | False failovers | Also |
+|---|---|---|---|
+| Under 1% | **5.49 s** | 0 | **150 hosts missing from unflagged answers** |
+| 1% | **5.04 s** | **4,550** | |
+| 9% | About **11 s** | About **11,000** | Stopped before its check |
+
+Most search answers were flagged, and leases fell into doubt millions of times. An earlier build took 2.90 and 3.32 s in its two checked runs, with no false failover.
+In turn with it, 0.3.0 took 4.50, 5.77 and 12.9 s, with 0, 5,200 and 10,064. [The journal](patience.md#the-reference) has every run.

@@ -37,3 +37,13 @@ A thousand nodes made 182,000 handshakes in one run of the drill, at about 1 ms 
 
 In a cold start on too few cores, 28,600 of 64,700 dials failed: hundreds took turns at each node until all timed out. Dials that no message waits for now go 16 at a time, and not at all from a swamped node.
 We have not timed that by itself.
+
+## What it gave
+
+At `7931a57e`, with much else changed too, the reference had 7,800, 0 and 0 false failovers. In the first run the host withheld 107 core-seconds, and we have not traced it.
+Three runs at 3,000 sites had none, on machines that lost up to half their time. [The manual](../docs/performance.md) has the other figures. Doubts remain, since the stalls do.
+
+## A fault in the first version
+
+A model-made review found that a session's first renewal counted as a stall of 6 s. So three sessions that opened at different nodes put off the failover of all others at their sponsors, to 5.75 s in a test.
+Our test had opened every session at its start. All the figures above were taken before the fix. It could have hidden false failovers in a drill's set-up, and may explain some slow second faults in the audit.

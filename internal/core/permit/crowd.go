@@ -57,7 +57,7 @@ func (p *pulse) take(now time.Duration, sequence uint64) (late time.Duration) {
 		return 0
 	}
 	length := min(now-p.at, mostPatience)
-	if sequence == p.sequence+1 && p.meanGap < 2*period && length > period*3/2 {
+	if p.sequence > 0 && sequence == p.sequence+1 && p.meanGap < 2*period && length > period*3/2 {
 		late = length
 	}
 	p.meanGap += (length - p.meanGap) / 4

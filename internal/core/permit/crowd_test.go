@@ -21,16 +21,17 @@ func TestWhatSeveralNodesSurviveIsAllowedToAll(t *testing.T) {
 	const lastRenewal, stall = 10 * time.Second, 600 * time.Millisecond
 	usual := limits.DefaultTTL - mostHold
 	for name, c := range map[string]struct {
-		nodes, sessionsEach int
-		stallsAt, pace      time.Duration
-		lost                bool
-		silence             time.Duration
+		nodes, sessionsEach     int
+		stallsAt, pace, opensAt time.Duration
+		lost                    bool
+		silence                 time.Duration
 	}{
 		"three stall just before":   {nodes: 3, sessionsEach: 1, stallsAt: 9 * time.Second, silence: 3400*time.Millisecond - mostHold},
 		"three stall meanwhile":     {nodes: 3, sessionsEach: 1, stallsAt: lastRenewal, silence: 3400*time.Millisecond - mostHold},
 		"three stalled long before": {nodes: 3, sessionsEach: 1, stallsAt: 6 * time.Second, silence: usual},
 		"two crowded nodes stall":   {nodes: 2, sessionsEach: 10, stallsAt: 9 * time.Second, silence: usual},
 		"renewals are lost":         {nodes: 9, sessionsEach: 1, stallsAt: 9 * time.Second, lost: true, silence: usual},
+		"sessions open":             {nodes: 9, sessionsEach: 1, opensAt: lastRenewal, silence: usual},
 		"programs renew seldom":     {nodes: 9, sessionsEach: 1, pace: time.Second, silence: usual},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -51,7 +52,7 @@ func TestWhatSeveralNodesSurviveIsAllowedToAll(t *testing.T) {
 				stalled := c.stallsAt < now && now < c.stallsAt+stall
 				for session := range c.nodes * c.sessionsEach {
 					switch {
-					case now%max(c.pace, period) != 0:
+					case now%max(c.pace, period) != 0, now < c.opensAt:
 					case !stalled:
 						renew(strconv.Itoa(session%c.nodes), session)
 					case c.lost:
