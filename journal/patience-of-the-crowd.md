@@ -47,3 +47,4 @@ Three runs at 3,000 sites had none, on machines that lost up to half their time.
 
 A model-made review found that a session's first renewal counted as a stall of 6 s. So three sessions that opened at different nodes put off the failover of all others at their sponsors, to 5.75 s in a test.
 Our test had opened every session at its start. All the figures above were taken before the fix. It could have hidden false failovers in a drill's set-up, and may explain some slow second faults in the audit.
+With the fix, at `3b12922d`, three more runs of the reference had no false failover. Two failed for searches refused in the calm, and their slowest records took 8.0 and 5.5 s.
