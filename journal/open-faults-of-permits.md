@@ -45,3 +45,8 @@ With retractions and quicker pre-votes, 1 failed. After an outage, every voter h
 
 Later, 3 of 5,000 failed. In two, the owner had been cut off for about 2 s. The leader seems to have proposed the expiry as the network healed, just before the retractions came.
 In the third, one entry has a release and then its session's detach, and the check of moves still expects the session to own the record. That looks like a fault of the check.
+
+## Beside the audit
+
+At `3b12922d` all of CI's cases passed on an idle machine. A second run shared it with five audits by mistake, and two missed the 15 s:
+`heavy-loss-keeps-leases` took 15.3 and 15.9 s for two owners of 45, and `slow-disks-delay-long-ttls` 16.1 s. Neither is traced.
