@@ -45,4 +45,4 @@ Against 0.3.0's nodes and `hold`, two rounds of the new faults broke `refuses-fo
 
 On `6117a0a` seed 32 (`make audit-slow-links`) still breaks `keeps-serving`. The leadership now leaves the lossy region, but its
 controllers keep their leases for 13 s in which none of their writes is answered.
-It passed once after [a blocked write was made to outlast a move](bug-long-ttl-hardly-hears.md). We did not run the build before that beside it.
+It passed once after [a blocked write was made to outlast a move](bugs/long-ttl-hardly-hears.md). We did not run the build before that beside it.

@@ -96,7 +96,7 @@ The reference drill, against `fa8c14ff`. In the first pair the host withheld muc
 | 0.5.0 | Stopped at 230 s; passed; passed | -; 2.92; 3.22 | -; 2.7; 2.3 | -; 2.3; 1.3 | -; 19.9; 20.7 |
 | Changed | Passed three times | 2.94; 3.12; 2.91 | 8.6; 3.4; 2.8 | 14.1; 1.6; 3.8 | 20.7; 19.9; 21.3 |
 
-The [320-node drill](bug-mass-false-failovers.md) on eight cores, against `4ac33b6e`. A limit of 150 s was too short, and stopped two runs of each before their verdict.
+The [320-node drill](bugs/mass-false-failovers.md) on eight cores, against `4ac33b6e`. A limit of 150 s was too short, and stopped two runs of each before their verdict.
 
 | Build | Heirs had written every record after, s | Longest spell under half of the offered writes | Third run |
 |---|---|---|---|

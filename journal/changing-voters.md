@@ -27,7 +27,7 @@ The simulator now excuses a run only if the change had been sent before the spli
 has no excuse.
 
 One excused kind was not covered by the proof: a ballot gave a site back its old identity while the entry that
-replaced it was in the log. [The site now takes the new one](bug-region-lost-during-reseat.md).
+replaced it was in the log. [The site now takes the new one](bugs/region-lost-during-reseat.md).
 
 ## Four voters, one of them rebooted
 
@@ -44,7 +44,7 @@ healthy sites until it returned.
 
 We had put the last one off as dangerous, since the new identity has forgotten the old one's votes. But nothing rests on that
 site's memory. Any three of four hold two of the *other* three, so two majorities meet without it. That is true of every even
-number and of no odd one, and we thought that odd groups did not need it. [They do, and may](bug-region-lost-during-reseat.md). The leader or candidate simply counts each assent twice.
+number and of no odd one, and we thought that odd groups did not need it. [They do, and may](bugs/region-lost-during-reseat.md). The leader or candidate simply counts each assent twice.
 
 `TestFourVotersLoseOneAtAnyMomentOfAReseat` kills a voter at 60 moments; 31 of them stalled before. The simulator no longer
 excuses the case.
@@ -53,7 +53,7 @@ excuses the case.
 
 Every change used to restart every timer, at both its ends. Waiting up to 8 s for a near expiry hid most of that, but a
 change at the end of the wait still took grants to 14.7 s. Waiting 10 s was tried, and broke the bound on how long a change may wait.
-With the rule below it does not, and [it is needed](bug-new-voter-restarts-longest-ttl.md).
+With the rule below it does not, and [it is needed](bugs/new-voter-restarts-longest-ttl.md).
 
 An expiry needs a majority of reports, and must meet a voter of each majority that acknowledged the session. A newcomer
 acknowledged nothing, so it waits a TTL. Among the others, a new majority meets every old one unless the quorum has shrunk.

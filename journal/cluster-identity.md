@@ -30,7 +30,7 @@ Release 0.3.0 stamped nothing, and its disks must open whole.
 |---|---|
 | Stamp whatever is found | The fault stays for every fleet that upgrades |
 | Have the operator vouch for each disk | 3,000 commands, by someone who knows no more than the node does |
-| Compare histories with the other voters | Nothing random survives a checkpoint, we thought. [Some does](bug-lagging-foreign-030-disk-follows.md) |
+| Compare histories with the other voters | Nothing random survives a checkpoint, we thought. [Some does](bugs/lagging-foreign-030-disk-follows.md) |
 | Refuse them at sites that never ran 0.3.0 | Built, as `version: 2` of `node.yaml`. Release 0.3.0 refuses that file, so the claim cannot be false |
 | Accept them if the mark in shared memory proves them | Built. It covers the ordinary upgrade, a restart of the process |
 | Otherwise use them only if the group needs a ballot | Built. A replica without proof has no vote anyway, so a group that finds a leader loses nothing when it starts again from empty |

@@ -1,6 +1,6 @@
 # Coming back with a disk that may be old
 
-Since 0.5.0 four voters of five are [no longer enough](bug-former-voters-revive-cell.md), and founders [ask the parent](bug-formatted-voters-refound-cell.md).
+Since 0.5.0 four voters of five are [no longer enough](bugs/former-voters-revive-cell.md), and founders [ask the parent](bugs/formatted-voters-refound-cell.md).
 
 ## The problem
 

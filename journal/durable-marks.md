@@ -14,7 +14,7 @@ Only the first two were built. The study compared the rest, the third to fifth i
 |---|---|---|
 | The mark in a folder of the host's | Every restart of a container | The default. Status now tells when it is missing |
 | The mark synced to a second device | Power cuts too | Offered as `durable_mark_dir` |
-| High-water marks at peers | Nothing: a later image passes | Used only to [refuse](bug-vouch-accepts-disk-known-old.md) |
+| High-water marks at peers | Nothing: a later image passes | Used only to [refuse](bugs/vouch-accepts-disk-known-old.md) |
 | A count of boots, at peers or in a TPM | Nothing: an image of the last boot passes | No |
 | A seal lodged with witnesses at an orderly stop | Planned reboots only | Another protocol, for a quarter of the stalls |
 
@@ -29,7 +29,7 @@ The node refuses a folder on the data's file system, or one that does not exist,
 ## It replaces the mark in memory
 
 Keeping both looked kinder, since turning the setting on would then cost no proof. But turn it off for a month and on again, and the old durable mark
-proves any image from that month. With one mark, each switch is a start without proof, and the [later run](bug-replaced-machine-votes-on-old-mark.md) voids what is left.
+proves any image from that month. With one mark, each switch is a start without proof, and the [later run](bugs/replaced-machine-votes-on-old-mark.md) voids what is left.
 The same argument lets a node do without marks when their folder is read-only, though an old mark may lie there.
 
 The mark is written, not mapped: a failing device would kill a mapping with a signal. It has a checksum, since damage could lower its count.

@@ -74,7 +74,7 @@ The cell still makes the grant, as it must: until the cancel, the run equals one
 
 The study's rule is that a session's prefixes never narrow, and a narrower certificate must open a new session. It is **not built**, because it does not remove the grant.
 
-- A record that is dealt in the instant before the narrower certificate is first used is owed to that heir, and [every correct system grants it](bug-grant-outside-narrowed-certificate.md).
+- A record that is dealt in the instant before the narrower certificate is first used is owed to that heir, and [every correct system grants it](bugs/grant-outside-narrowed-certificate.md).
   Under the study's rule it goes to the old session, which nobody renews any more. Its next owner then waits for a TTL, where today it waits for one release.
 - The cell learns of a refusal even later than of a declaration: only from the old session's silence.
 - The controller would lose the leases that its new certificate still covers. With the refusal patched into one node, a Go session's lease inside both certificates was in doubt 3 s later in 11 of 11 runs, and
@@ -88,7 +88,7 @@ To move the entry before the certificate's first use, that use would have to wai
 ## Checks
 
 The simulator's controllers now count their requests, take second places, decline, and cancel through other openings. It has two more rules, and three planted bugs that put the old behaviour back; each is caught by its script.
-The rule for failed acquires found [another bug](bug-undone-acquire-keeps-origin.md) in its first 11 seeds.
+The rule for failed acquires found [another bug](bugs/undone-acquire-keeps-origin.md) in its first 11 seeds.
 The rule for pools could at first never fail: it looked for a dead owner's record before its deal, and one entry does both. The planted bug showed that.
 The lease core has a property test for each fact, in `facts_test.go`.
 

@@ -5,7 +5,7 @@
 A membership that has ended comes back if all its voters forget that it ended. Behind a cut, its disks and messages equal those of a true cluster after a power cut.
 So a cluster was as weak as its smallest membership ever. After growth from one voter to five, one old disk gave two owners, and with one empty disk it overwrote
 three healthy voters. After growth from three, two faulty disks did. Four patches had each closed one path and bred a sibling:
-[asking around for 5 s](bug-old-disk-of-first-site-serves-alone.md), [spotting forks](bug-old-disk-overwrites-current-voters.md), stopping outgrown replicas, and a parent that passed over them.
+[asking around for 5 s](bugs/old-disk-of-first-site-serves-alone.md), [spotting forks](bugs/old-disk-overwrites-current-voters.md), stopping outgrown replicas, and a parent that passed over them.
 
 ## Options
 

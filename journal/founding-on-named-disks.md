@@ -3,9 +3,9 @@
 ## The problem
 
 A site's files carried a lasting right to found, and a founder took silence and empty disks as proof that no cluster existed. Each mistake had added a kind of witness:
-co-founders, [other groups' founders and the parent](bug-formatted-voters-refound-cell.md), [later sites](bug-formatted-first-site-founds-again.md), [later sites in other regions](bug-blank-witnesses-found-again.md).
+co-founders, [other groups' founders and the parent](bugs/formatted-voters-refound-cell.md), [later sites](bugs/formatted-first-site-founds-again.md), [later sites in other regions](bugs/blank-witnesses-found-again.md).
 Still, founders with an old topology file founded again, and sites that were all formatted again granted blank records from fence 1.
-And a new cell was used [while one founder had never had it](bug-absent-founder-counts-as-lost.md).
+And a new cell was used [while one founder had never had it](bugs/absent-founder-counts-as-lost.md).
 
 ## Options
 

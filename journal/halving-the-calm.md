@@ -79,7 +79,7 @@ A block takes about 5 ms here, nearly all of it to clear the new page. We suppos
 ### Timers
 
 We had believed that adding a timer makes Go forget the old time of one that was reset. By the runtime's source it does not: that time is kept apart, until it has come.
-A node with no replica woke four times a second for nothing. Now each timeout takes a new timer. This also led to [a beat that never ended](bug-beat-never-ends.md).
+A node with no replica woke four times a second for nothing. Now each timeout takes a new timer. This also led to [a beat that never ended](bugs/beat-never-ends.md).
 
 ### The third sponsor
 

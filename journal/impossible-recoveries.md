@@ -12,7 +12,7 @@ F replaces E. Split the sites into {A, B, E} and {C, D, F}. Before the change th
 Let the split fall after each message of the change in turn. If one side served in every such history, there would be two neighbours in which different sides do.
 They differ by one message across the split, and its sender's side cannot tell whether it arrived, so that side does the same in both. It cannot, so in some history neither serves.
 
-**Limit:** this says that the moment exists, not how long it is. It is [about four round trips](bug-split-during-change-of-voters.md).
+**Limit:** this says that the moment exists, not how long it is. It is [about four round trips](bugs/split-during-change-of-voters.md).
 `disks/split-during-change-of-voters` aims at it, and checks that at most one side grants and that the heal ends the stall.
 
 ## A crashed disk that nobody can prove
@@ -34,7 +34,7 @@ It also says nothing of a cell that has had time to do without A or B. So `failo
 They hold the same disks and hear the same messages.
 
 **Limit:** the second history needs every voter that helped to end the membership to have forgotten it, and those are a majority. That was not so before 0.6.0,
-when [new disks at former voters](bug-one-old-disk-revives-former-voters.md) counted as forgetting for ever. Now a disk forgets only until it has the maps.
+when [new disks at former voters](bugs/one-old-disk-revives-former-voters.md) counted as forgetting for ever. Now a disk forgets only until it has the maps.
 
 ## A voter restored with its memory
 
@@ -44,4 +44,4 @@ when [new disks at former voters](bug-one-old-disk-revives-former-voters.md) cou
 Every bit inside C, D and E is the same. Only the hypervisor knows, and could say so by a generation ID. That was not built: it could not be tested here.
 
 **Limit:** the study took this to cover every such restore. It covers only those where D and E heard nothing from C since the image. If either saw C apply
-a later entry, its [high-water mark](bug-vouch-accepts-disk-known-old.md) now makes C give up its vote. That narrows the hole and does not close it.
+a later entry, its [high-water mark](bugs/vouch-accepts-disk-known-old.md) now makes C give up its vote. That narrows the hole and does not close it.

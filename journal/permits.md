@@ -151,7 +151,7 @@ A trace of every touch, answer and expiry showed other causes, and no touch is p
   The cell must learn within that half second that the owner hears it, which takes any design a round trip or more. Ours takes 2.5, or up to 0.52 s in `TestTwoOutagesInARowEvictNoLongTTL`. A better one would only move the edge.
 - **An heir whose grant does not arrive must go.** Nobody can write the record meanwhile, and the next heir is owed it within 15 s.
   That it loses its other leases in that cell too is our choice: sessions are timed, and not records.
-- **A writer that cannot get its one large write through must go** (`narrow-voters-evict-writer`). In our trace it had saved nothing for 20 s. The small writers kept their leases. That the cell cannot save it is [a fault of its own](bug-narrow-voters-evict-writer.md).
+- **A writer that cannot get its one large write through must go** (`narrow-voters-evict-writer`). In our trace it had saved nothing for 20 s. The small writers kept their leases. That the cell cannot save it is [a fault of its own](bugs/narrow-voters-evict-writer.md).
 - **A power cut of all voters starts the 15 s anew.** The promise is to a controller that can reach a majority, and no clock that we may trust outlasts the cut.
   A restarted voter must assume that an owner with a TTL of 10 s was confirmed just before it.
 
@@ -160,11 +160,11 @@ A trace of every touch, answer and expiry showed other causes, and no touch is p
 - The second version has not been timed at size by itself.
 - On lossy ways the bound was likely and not certain. [A third version](lossy-ways.md) replaced the rule for lapses.
 - After all voters restart, a failover waits up to 11.3 s, since no replica knows the permits.
-- A stream hardly works at round trips of 2 s: it is left for another way before its answers come. Each way now gets more time than the last, which has not been measured alone. [One cause](bug-slow-disks-keep-late-owner.md) was in the transport.
+- A stream hardly works at round trips of 2 s: it is left for another way before its answers come. Each way now gets more time than the last, which has not been measured alone. [One cause](bugs/slow-disks-keep-late-owner.md) was in the transport.
 - Renewals are 200 ms apart whatever the TTL, and elections do not follow it. Only the trial's time does.
 - `one-slow-disk-delays-failover` took 16.7 and 19.3 s in two runs of four. The first expiry was proposed late, which points to the election.
 - On a crowded machine a stalled Go session sometimes called itself well again just as its echo's time ran out, and kept its record for over 30 s. An error at the deadline now counts as no answer.
-  Eight runs passed after that, but none met such an error, so the cause is a guess. It came back, and had [another cause](bug-small-probe-ends-stall.md).
+  Eight runs passed after that, but none met such an error, so the cause is a guess. It came back, and had [another cause](bugs/small-probe-ends-stall.md).
 - `healed-split-evicts-long-ttls` lost one or two leases in 81, 2.7 s after the heal. A cell seems to serve for 2 s into an outage, so service from before a long one no longer counts.
   It still failed two runs of seven. Now no time counts while every session is late, and five runs of five pass.
 

@@ -4,8 +4,8 @@
 
 `recover-cell` serves a lost cell's homes elsewhere. That is safe only if no other cell serves them, now or later. Until 0.5.0 it *inferred* that, from the maps, from survivors, from notes that
 each move left in a parent, and from a flag on cells that had been seen since the notes began. Each inference had a hole, and each patch bred the next:
-[a move without a record](bug-recovery-serves-moved-home-twice.md), [a move that was called off](bug-called-off-move-served-twice.md), [an arrival that never committed](bug-uncommitted-arrival-served-twice.md),
-[two moves under one epoch](bug-second-noted-move-overlooked.md), [a move during the survey](bug-held-home-served-during-move.md), [cells that wait for each other](bug-cycle-of-lost-cells-drops-home.md).
+[a move without a record](bugs/recovery-serves-moved-home-twice.md), [a move that was called off](bugs/called-off-move-served-twice.md), [an arrival that never committed](bugs/uncommitted-arrival-served-twice.md),
+[two moves under one epoch](bugs/second-noted-move-overlooked.md), [a move during the survey](bugs/held-home-served-during-move.md), [cells that wait for each other](bugs/cycle-of-lost-cells-drops-home.md).
 One was still open: a note that is lost with its region. Nothing tells that from no move, so no further inference could close it. A model-made study of 0.5.0 proposed the rule below, with its Spin model.
 
 ## The rule

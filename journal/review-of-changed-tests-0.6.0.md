@@ -47,9 +47,9 @@ Verdicts come from reading, unless a run is named. It did not read the relays' t
 | Case | Result |
 |---|---|
 | `search/inventory-outlives-its-cell` | Dead hosts stay flagged through a move, a cold start, a salvage, and, if their node lives, a restore or `open-home` |
-| `search/lost-cell-forgets-cut-host` | **[Fixed](bug-lost-cell-forgets-cut-host.md).** If the node restarts while the cell is lost whole, a silent host that came after the backup is forgotten: 82 of 82 answers were unflagged. The enrolment is gone for good, but a list that is restored or opened empty could flag its site as a damaged `search-changes` does |
-| `search/odd-host-stops-placing` | **[Fixed](bug-odd-host-stops-placing.md).** One host of four had a misspelt `reserve_in`, and 8 of 24 jobs failed. Its node takes a home that it has never read for an empty one, and `Place` tries the next host only after `ErrHeld` |
-| `restore/forget-names-live-cell` | **[Fixed](bug-forget-names-live-cell.md).** A second `forget` of one cell fails, as the name `.retired` is taken. Forgetting a live cell at all five voters granted nothing |
+| `search/lost-cell-forgets-cut-host` | **[Fixed](bugs/lost-cell-forgets-cut-host.md).** If the node restarts while the cell is lost whole, a silent host that came after the backup is forgotten: 82 of 82 answers were unflagged. The enrolment is gone for good, but a list that is restored or opened empty could flag its site as a damaged `search-changes` does |
+| `search/odd-host-stops-placing` | **[Fixed](bugs/odd-host-stops-placing.md).** One host of four had a misspelt `reserve_in`, and 8 of 24 jobs failed. Its node takes a home that it has never read for an empty one, and `Place` tries the next host only after `ErrHeld` |
+| `restore/forget-names-live-cell` | **[Fixed](bugs/forget-names-live-cell.md).** A second `forget` of one cell fails, as the name `.retired` is taken. Forgetting a live cell at all five voters granted nothing |
 | `search/checked-reservations` | No host was overbooked and nothing leaked, through moves, recalls, killed and paused tools, crashes and cuts |
 | `search/checked-timekeepers` | No old report, and no host missing from an unflagged answer |
 

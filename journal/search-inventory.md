@@ -62,7 +62,7 @@ The code is no shorter: 1,466 lines for the same jobs, and 108 to convert rolls.
 
 - A restarted node is flagged until its cell has a majority. Before, one member was enough.
 - If the disk is full, the cell has no majority and the node restarts, hosts that arrived meanwhile become one nameless host, until `--forget-silent`. Before, 32 kept their names.
-- A host that was listed only in the outbox was lost with that disk. That was a wrong answer, and is [fixed](bug-new-disk-forgets-unlisted-hosts.md).
+- A host that was listed only in the outbox was lost with that disk. That was a wrong answer, and is [fixed](bugs/new-disk-forgets-unlisted-hosts.md).
 - A reporter that numbers no calls must stay about 4 s at a stand-in before it retires there, as the manual always said. In the simulator 0.5.0 needed only one report, [and forgot hosts for it](search-limits.md).
 - `--forget-silent` at an heir took up to 7 s, not 5: the heir took its own strikes for a move, and waited for other sites' batches. It now drops those hosts at once.
 

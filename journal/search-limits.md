@@ -5,7 +5,7 @@ Four known issues were said to be beyond any design. A model-made review gave ar
 ## A dead host and one that is cut off: the argument holds
 
 Take a run in which a host is cut off at some moment and goes on making reports, and one in which it dies then. Every node receives the same in both, for any length of time.
-Promise 4 demands a flag in the first, so the second has it too. A timeout ends the flag in both. So does the end of a connection, [which a proxy can cause](bug-proxy-hides-cut-hosts.md).
+Promise 4 demands a flag in the first, so the second has it too. A timeout ends the flag in both. So does the end of a connection, [which a proxy can cause](bugs/proxy-hides-cut-hosts.md).
 Only word from outside tells them apart: the host's own, or an operator's. `TestADeadHostFlagsOnlyAnswersThatItCouldHaveChanged` shows the least that must be flagged.
 
 ## A dead site and one that is cut off and takes new hosts: it holds
@@ -54,4 +54,4 @@ So these stay, as tests of the assumption's edge:
 
 ## Witnesses whose uptime matches a frozen clock: it does not hold
 
-They can see that two counts of time have met. That is [fixed](bug-uptime-matches-frozen-clock.md).
+They can see that two counts of time have met. That is [fixed](bugs/uptime-matches-frozen-clock.md).

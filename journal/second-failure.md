@@ -16,7 +16,7 @@ What helps is a committed change of membership, after which the dark voters no l
 | Drop both silent voters: three of three | One failure of any kind | With three regions the two voters of one region are then a majority, so an acknowledged write may be in one region only. And a returning region cannot help. Not built |
 | **Drop one: three of four** | A reboot, with any disk that has state; not a death | Two log entries, and no copy |
 
-With four voters a majority is still three, so every write still reaches two regions. But three of four are enough for a *ballot*, which then needed all voters but one ([it now needs two proofs](bug-former-voters-revive-cell.md)), so the cell comes back from the reboot by itself.
+With four voters a majority is still three, so every write still reaches two regions. But three of four are enough for a *ballot*, which then needed all voters but one ([it now needs two proofs](bugs/former-voters-revive-cell.md)), so the cell comes back from the reboot by itself.
 The leader does this alone, after 4 s of silence, so it needs no parent. The dropped voter returns as a learner when it is heard again. Replacement still follows, but can now wait for the burst to end, and be paced.
 
 ## How often a reachable majority is left stalled

@@ -10,7 +10,7 @@ The first three were admitted among the costs on a page of this journal, and non
 | Change | 0.5.0 | After the change | Now |
 |---|---|---|---|
 | `TestARelayThatAnswersButConfirmsNothingGetsCompany` was replaced, and `TestASiteSpendsNoRemedyOnStarvedCells` turned round. Nothing then cut a relay from one cell alone | Confirmed again within 0.98 s; no lease lost | Three voters report every session of the relay's region, 12 of 12 and 101 of 101. On real processes a healthy owner loses its lease | Fixed: the second test is as it was in 0.5.0, and `failover/relay-cut-from-one-cell-evicts` passes. The reviewer has not seen the fix |
-| The tests of members' copies of a roll went, and search's assumption was widened. A host joins while its cell has no majority. A minute later it is cut off, and its node gets a new disk | Flagged | Forgotten, **with no flag** | [Fixed](bug-new-disk-forgets-unlisted-hosts.md), and the assumption narrowed again |
+| The tests of members' copies of a roll went, and search's assumption was widened. A host joins while its cell has no majority. A minute later it is cut off, and its node gets a new disk | Flagged | Forgotten, **with no flag** | [Fixed](bugs/new-disk-forgets-unlisted-hosts.md), and the assumption narrowed again |
 | `TestHostsThatRetireAsSoonAsTheyAreFound…` gave its reporter a sender. Without one: | 0 of 20 seeds stay flagged | 20 of 20 | A known issue. Its authors then found that 0.5.0 [forgot hosts](search-limits.md) for that speed |
 | `TestHostsAreAwaitedThoughEveryMemberIsRetiredToo` waited 7 s after `--forget-silent`, not 5 | Clear at 5 s | Flagged at 5 s | Fixed, and 5 s again |
 

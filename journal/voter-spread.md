@@ -40,7 +40,7 @@ with one slow survivor, where its spare voter should help.
 
 ## Again, for a second fault
 
-A cell that has lost two voters with a region [stops if a third reboots](bug-reboot-after-region-loss.md) in the next 3 s. We ran the same drill with permits, five spreads side by side on 32 quiet cores, three times.
+A cell that has lost two voters with a region [stops if a third reboots](bugs/reboot-after-region-loss.md) in the next 3 s. We ran the same drill with permits, five spreads side by side on 32 quiet cores, three times.
 The first round's host was busy. The calm's latencies are left out: the write beat was still wide from the set-up.
 
 | Spread | Write gap p99, s | Of five regions, those whose loss leaves no voter to spare |
@@ -76,4 +76,4 @@ On real processes the unchanged case passed with six, in 9.3 s. One pair of dril
 could follow only by a restore; and it has not run on a large fleet.
 
 We also let six voters drop a silent one, as five do, so that they would outlive a death next. The simulator's check that a write is on a majority failed at once, and rightly: five commit with three, and
-[a quorum's size must never change](fixed-quorum-size.md). Of 500 random seeds with six voters one failed, by [a bug that five have too](bug-copy-from-rebooted-winner.md).
+[a quorum's size must never change](fixed-quorum-size.md). Of 500 random seeds with six voters one failed, by [a bug that five have too](bugs/copy-from-rebooted-winner.md).

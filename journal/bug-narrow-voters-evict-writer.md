@@ -1,7 +1,0 @@
-# A large write over narrow links between voters stops the cell, and evicts its writer
-
-- **Found by** an independent model-run test, as a lead, and repeated by the developers (`cases/failover/narrow-voters-evict-writer`, expected to fail).
-- **Shows:** with uplinks of 4 Mbit/s, one write of 1 MB cost its writer the lease in 2 of 2 runs. With 10 Mbit/s and four such writes, the cell changed leaders two or three times, and a small write waited for up to 12 s.
-- **Cause,** from the logs and by reading: the log's probes wait behind the appends, so the leader takes its connections for clogged and gives way. The next one has as much to send.
-- **Open.** No fix has been tried. To count the kernel's bytes as proof, as [a node does for its writes](bug-large-write-evicts-site.md), would also keep a narrow leader in place beside wide ones. A fleet needs 100 Mbit/s.
-- **Not repeated:** another lead, of an heir that was evicted while it inherited 12 MB over 8 Mbit/s. It kept its leases in one run at that rate, and in one at half of it.
