@@ -29,7 +29,7 @@ import (
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/net/auth"
-	"example.com/kestrel/internal/node"
+	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -91,7 +91,7 @@ func (c *Cluster) runNodes() {
 	running, stop := context.WithCancelCause(context.Background())
 	c.running = running
 	c.t.Cleanup(func() {
-		stop(node.ErrClusterStops)
+		stop(server.ErrClusterStops)
 		nodes.Wait()
 		if c.t.Failed() {
 			for _, site := range c.layout.Sites {
@@ -107,7 +107,7 @@ func (c *Cluster) runNodes() {
 		c.must(err)
 		nodes.Go(func() {
 			defer log.Close()
-			if err := node.Run(running, cfg, slog.New(slog.NewTextHandler(log, nil))); err != nil {
+			if err := server.Run(running, cfg, slog.New(slog.NewTextHandler(log, nil))); err != nil {
 				c.t.Errorf("kestreltest: node %s: %v", site.Name, err)
 				stop(err)
 			}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/cli"
-	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/process/threads"
 )
 
 func init() {

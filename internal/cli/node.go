@@ -11,11 +11,11 @@ import (
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/config/provision"
 	"example.com/kestrel/internal/net/pki"
-	"example.com/kestrel/internal/node"
-	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/host"
-	"example.com/kestrel/internal/node/hugepages"
-	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/process/budget"
+	"example.com/kestrel/internal/process/hugepages"
+	"example.com/kestrel/internal/process/threads"
+	"example.com/kestrel/internal/server"
 )
 
 func init() { commands = append(commands, nodeCommand, formatCommand, configCommand) }
@@ -52,7 +52,7 @@ func nodeCommand() *cobra.Command {
 		go budget.GovernCollection(ctx)
 		go threads.GovernNode(ctx)
 		go hugepages.Keep(ctx, budget.Memory(), threads.Pressed)
-		return node.Run(ctx, cfg, log)
+		return server.Run(ctx, cfg, log)
 	})
 }
 
@@ -96,7 +96,7 @@ func configCommand() *cobra.Command {
 		if topologyErr == nil && keyringErr == nil {
 			keyringErr = keyring.Serves(site.Addr, site.HTTPAddr)
 		}
-		_, foundingErr := node.ReadFounding(cfg)
+		_, foundingErr := server.ReadFounding(cfg)
 		if err := errors.Join(topologyErr, keyringErr, foundingErr, host.CheckDurableMarks(cfg.DurableMarkDir, cfg.DataDir)); err != nil {
 			return codedError{exitUsage, err}
 		}

@@ -30,11 +30,26 @@ var rules = []struct {
 		name:      "a protocol core has no sockets, files or locks",
 		packages:  `internal/core/.*`,
 		direct:    true,
-		forbidden: `net(/.*)?|os(/.*)?|syscall|sync(/.*)?|crypto/rand|google\.golang\.org/grpc.*|github\.com/cockroachdb/pebble.*|internal/(node|control|net|disk|cli|lab)(/.*)?`,
+		forbidden: `net(/.*)?|os(/.*)?|syscall|sync(/.*)?|crypto/rand|google\.golang\.org/grpc.*|github\.com/cockroachdb/pebble.*|internal/(server|node|control|net|process|disk|cli|lab)(/.*)?`,
 	},
 	{
-		name:      "the node holds no test code and no client",
-		packages:  `internal/node`,
+		name:      "what control and node share lies below both",
+		packages:  `internal/(net|process|disk|config|shared|wire)(/.*)?`,
+		forbidden: `internal/(node|control|server)(/.*)?`,
+	},
+	{
+		name:      "control does not need node",
+		packages:  `internal/control/.*`,
+		forbidden: `internal/(node|server)(/.*)?`,
+	},
+	{
+		name:      "node does not need control",
+		packages:  `internal/node/.*`,
+		forbidden: `internal/(control|server)(/.*)?`,
+	},
+	{
+		name:      "the server holds no test code and no client",
+		packages:  `internal/server`,
 		forbidden: `internal/lab(/.*)?|internal/.*test|client|kestreltest|github\.com/stretchr/.*`,
 	},
 	{

@@ -5,7 +5,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/control/overview"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 )
 
 // Failovers implements kestrelv1.AdminServer.

@@ -7,7 +7,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )

@@ -9,7 +9,7 @@ import (
 	"example.com/kestrel/internal/control/overview"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
 

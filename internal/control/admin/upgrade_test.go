@@ -9,7 +9,7 @@ import (
 
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/directory"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 )
 
 func TestAFormatIsTurnedOnJustWhenThatStopsNoNodeAndNoGroup(t *testing.T) {

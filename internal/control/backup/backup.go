@@ -25,7 +25,7 @@ import (
 
 	"example.com/kestrel/internal/control/steward"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
 

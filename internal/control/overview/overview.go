@@ -14,8 +14,8 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
-	"example.com/kestrel/internal/node/mapcache"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/mapcache"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )

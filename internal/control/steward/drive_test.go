@@ -17,9 +17,9 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/stream"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -11,9 +11,9 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -21,9 +21,9 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/mapcache"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
-	"example.com/kestrel/internal/node/mapcache"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )

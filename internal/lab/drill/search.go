@@ -16,7 +16,7 @@ import (
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
-	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/process/threads"
 )
 
 const (

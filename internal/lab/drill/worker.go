@@ -16,7 +16,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/net/pki"
-	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/process/threads"
 )
 
 // sitesPerWorker keeps each load process's pauses and queues short. It has fewer if they have several controllers.

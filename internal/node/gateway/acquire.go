@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )

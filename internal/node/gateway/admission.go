@@ -9,8 +9,8 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/inflow"
+	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/limits"
 )
 

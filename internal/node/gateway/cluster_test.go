@@ -20,11 +20,11 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/gateway"
 	"example.com/kestrel/internal/node/host"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/process/budget"
 )
 
 func TestCompanyLastsAWhile(t *testing.T) {

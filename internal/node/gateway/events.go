@@ -8,7 +8,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
 

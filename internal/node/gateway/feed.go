@@ -14,7 +14,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/limits"
 )
 

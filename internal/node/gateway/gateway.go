@@ -24,10 +24,10 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/permit"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
-	"example.com/kestrel/internal/node/budget"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/node/trail"
+	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )

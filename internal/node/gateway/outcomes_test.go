@@ -10,8 +10,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )

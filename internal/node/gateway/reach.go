@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/permit"
-	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/process/threads"
 )
 
 // blockage is what a renewal says of the session's writes: that they do not reach its own node or, if it is a guest

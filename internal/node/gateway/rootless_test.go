@@ -7,7 +7,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/net/auth"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 )
 
 // rootless resolves as a node does whose maps lack a home, and that cannot ask the root.

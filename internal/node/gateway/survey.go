@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
 

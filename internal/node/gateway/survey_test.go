@@ -16,8 +16,8 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/wire"
 )
 

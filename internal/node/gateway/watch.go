@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -17,8 +17,8 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 

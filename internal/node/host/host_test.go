@@ -11,8 +11,8 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 

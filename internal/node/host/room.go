@@ -9,7 +9,7 @@ import (
 
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/store"
-	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -21,7 +21,7 @@ import (
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/transport/transporttest"
-	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/table"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"

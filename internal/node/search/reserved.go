@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/search/gossip"
-	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/table"
 	"example.com/kestrel/internal/wire"
