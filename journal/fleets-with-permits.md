@@ -102,8 +102,12 @@ At `6dc3d7ad` the small machines passed twice with 1% loss, in 3.53 and 3.78 s a
 **It still failed:** 602 grants took up to 15.7 s, 490 leases moved wrongly, 19,141 writes and 74 searches failed, and the write gap was 3.8 s at p50 and 28 at p99. There were 334,711 doubts.
 Machines were 63% busy in the calm, and the busiest 94%. We have not traced the slow cells. Regions that are far from others get few voters, so the rest need more machines for their sites.
 
+## Which size of cell, now that patience is mended?
+
+All the runs above had a [fault in the sponsors' patience](patience-of-the-crowd.md#a-fault-in-the-first-version), which could explain the slow tail of small cells.
+On one machine, cells of 10 sites are quicker than 20 and cost more, and 3,000 sites do not fit. So we ask the 128 machines, and the 60 small ones beside them: 20 and 10 in turn, then loss, then search's 50,000 queries a second.
+
 ## Next
 
 - Why first writes took 18 s more than their grants in the grown fleet.
 - Leaders still give way in turn on congested links, and sessions at a neighbour seem to poll their first node with reads.
-- All these runs had a [fault in the sponsors' patience](patience-of-the-crowd.md#a-fault-in-the-first-version).
