@@ -11,19 +11,7 @@ func (r *Replica) TakeLost() (sites []string) {
 	if !r.Leading() || r.Starved {
 		return nil
 	}
-	for _, p := range r.peers {
-		silent := r.ran-p.heardRan > suspectAfter && !r.hears(p)
-		if p.restarted || silent && !p.reportedSilent {
-			sites = append(sites, p.site)
-		}
-		p.restarted = false
-		p.reportedSilent = silent
-	}
-	if !r.reportedStart {
-		r.reportedStart = true
-		sites = append(sites, r.Site)
-	}
-	return sites
+	return r.detector.TakeLost()
 }
 
 // TellOfLost has a site's node look to its subscriptions, if one of the lost voters is among those nearest to it.
@@ -33,8 +21,8 @@ func (r *Replica) TellOfLost(site string, lost []string) {
 	for _, voter := range lost {
 		nearestLost = min(nearestLost, r.Geography.RoundTrip(region, r.Geography.RegionOf(voter)))
 	}
-	for _, voter := range r.membership.voterSites {
-		if p := r.peer(voter); p == nil || !p.reportedSilent {
+	for _, voter := range r.membership.VoterSites {
+		if p := r.peer(voter); p == nil || !p.ReportedSilent() {
 			nearest = min(nearest, r.Geography.RoundTrip(region, r.Geography.RegionOf(voter)))
 		}
 	}

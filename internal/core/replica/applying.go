@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/core/replica/raftlog"
 )
 
 // At most this many cycles' worth of committed entries wait to be applied.
@@ -22,7 +24,7 @@ type applying struct {
 }
 
 func (a *applying) queue(batch *raftpb.Message) {
-	a.batches, a.bytes = append(a.batches, batch), a.bytes+entriesBytes(batch.Entries)
+	a.batches, a.bytes = append(a.batches, batch), a.bytes+raftlog.Bytes(batch.Entries)
 }
 
 // goesOn reports whether the cycle has work left to do. A long queue ignores the budget: only a
@@ -52,7 +54,7 @@ func (r *Replica) drainWithin(budget int) {
 		if a.done < len(batch.Entries) {
 			return
 		}
-		a.batches[0], a.batches, a.done, a.bytes = nil, a.batches[1:], 0, a.bytes-entriesBytes(batch.Entries)
+		a.batches[0], a.batches, a.done, a.bytes = nil, a.batches[1:], 0, a.bytes-raftlog.Bytes(batch.Entries)
 		r.deliver(batch.Responses)
 		if resumed {
 			// The queries that waited for this batch must not wait for the next as well.

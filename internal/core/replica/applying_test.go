@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -15,14 +16,14 @@ func (l *loner) follow(t *testing.T, commands int) {
 	const term = 100
 	data, err := (&wire.Proposal{Term: term, Command: mebibyte}).MarshalVT()
 	require.NoError(t, err)
-	lastTerm, last := l.core.log.last()
+	lastTerm, last := l.core.log.Last()
 	message := &wire.RaftMessage{
 		Type: int32(raftpb.MsgApp), From: 99, To: l.core.identity.Replica, Term: term, LogTerm: lastTerm, Index: last, Commit: last + uint64(commands),
 	}
 	for i := range commands {
 		message.Entries = append(message.Entries, &wire.Entry{Term: term, Index: last + 1 + uint64(i), Data: data})
 	}
-	l.core.step(MessageFromWire(message))
+	l.core.step(raftlog.MessageFromWire(message))
 	l.run(2, time.Millisecond)
 	require.Equal(t, message.Commit, l.core.LastIndex())
 }

@@ -32,7 +32,7 @@ func (u *unanswered) take(answer *raftpb.Message) {
 }
 
 func (r *Replica) backedUp(p *peer) bool {
-	return p.streamBytes > 0 && r.Network.Backlog(p.site, PathLog) > maxBacklogBytes
+	return p.streamBytes > 0 && r.Network.Backlog(p.Site, PathLog) > maxBacklogBytes
 }
 
 // awaitLink returns when to look again at a peer that is backed up. A former leader's appends are of no use.
@@ -40,7 +40,7 @@ func (r *Replica) awaitLink(p *peer) time.Duration {
 	if r.role != raft.StateLeader {
 		p.dropAppends(func(*raftpb.Message) bool { return true })
 	}
-	if !r.hears(p) {
+	if !p.Heard() {
 		return r.now + TickPeriod
 	}
 	return r.now + backlogPeriod

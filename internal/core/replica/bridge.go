@@ -3,36 +3,13 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"example.com/kestrel/internal/core/replica/detector"
 )
 
 // bridgeAfter is how long another voter must have reached more than the leader. It outlasts the time for
 // which a resting follower takes a dead peer to be there.
-const bridgeAfter = restPeriod + HeardFor + 300*time.Millisecond
-
-// exchanges reports whether heartbeats pass both ways.
-func (r *Replica) exchanges(p *peer) bool { return r.hears(p) && p.heartbeat.HearsYou }
-
-// misses reports whether the link to a peer has failed. A starved replica's heartbeats are often late, so it waits longer to say so.
-func (r *Replica) misses(p *peer) bool {
-	return !r.exchanges(p) && (!r.Starved || r.now-p.exchangedAt >= suspectAfter+r.ownDelay())
-}
-
-// moreMissed is how many more of the voters a peer misses than this replica does.
-func (r *Replica) moreMissed(site string) (more int) {
-	other := r.peer(site)
-	if other == nil {
-		return 0
-	}
-	for _, voter := range r.membership.voterSites {
-		if slices.Contains(other.heartbeat.Misses, voter) {
-			more++
-		}
-		if p := r.peer(voter); p != nil && r.misses(p) {
-			more--
-		}
-	}
-	return more
-}
+const bridgeAfter = detector.RestPeriod + detector.HeardFor + 300*time.Millisecond
 
 // bridge hands the leadership to a voter that reaches more of the others, and reports whether it has. One beyond
 // a broken link gets no log, so it cannot vouch for a new attachment, and the controllers there need it for their majority.
@@ -41,9 +18,9 @@ func (r *Replica) bridge() bool {
 	s := &r.steering
 	better := func(site string) bool {
 		p := r.peer(site)
-		return p != nil && r.exchanges(p) && r.moreMissed(site) < 0 && (!r.Starved || !p.heartbeat.Starved)
+		return p != nil && p.Exchanges() && r.detector.MoreMissed(site) < 0 && (!r.Starved || !p.Heartbeat.Starved)
 	}
-	if s.outreachedSince == 0 || !slices.ContainsFunc(r.membership.voterSites, better) {
+	if s.outreachedSince == 0 || !slices.ContainsFunc(r.membership.VoterSites, better) {
 		s.outreachedSince = r.now
 	}
 	if r.now-s.outreachedSince < bridgeAfter || !r.handOver(bridgeAfter, better) {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (r *Replica) planCarriage(voters []*peer) {
 		return
 	}
 	near, far := voters[0], voters[len(voters)-1]
-	if r.sameRegion(near.site, r.Site) && !r.sameRegion(far.site, r.Site) && r.now >= far.directUntil {
+	if r.sameRegion(near.Site, r.Site) && !r.sameRegion(far.Site, r.Site) && r.now >= far.directUntil {
 		far.carrier = near
 	}
 }
@@ -73,20 +74,20 @@ func (r *Replica) consign(p *peer, messages []*wire.RaftMessage) bool {
 		p.carriedMore -= p.streamBytes
 		last := p.stream[len(p.stream)-1]
 		p.consigned = max(p.consigned, last.GetIndex()+uint64(len(last.Entries)))
-		r.send(p.site, PathBurst, &wire.Envelope{Raft: messages, Unordered: true})
+		r.send(p.Site, PathBurst, &wire.Envelope{Raft: messages, Unordered: true})
 		return true
 	}
 	p.carriedMore += p.streamBytes
 	envelope := &wire.Envelope{}
 	for _, message := range messages {
-		order := &wire.Consignment{Site: p.site, Append: message, LastTerm: message.LogTerm, LastIndex: message.Index}
+		order := &wire.Consignment{Site: p.Site, Append: message, LastTerm: message.LogTerm, LastIndex: message.Index}
 		if n := len(message.Entries); n > 0 {
 			order.LastTerm, order.LastIndex = message.Entries[n-1].Term, message.Entries[n-1].Index
 		}
 		message.Entries, p.consigned = nil, max(p.consigned, order.LastIndex)
 		envelope.Consignments = append(envelope.Consignments, order)
 	}
-	r.send(p.carrier.site, PathLog, envelope)
+	r.send(p.carrier.Site, PathLog, envelope)
 	p.carrier.urgent = true
 	return true
 }
@@ -132,7 +133,7 @@ func (r *Replica) carry() {
 			if err != nil {
 				return true
 			}
-			order.Append.Entries = EntriesToWire(entries)
+			order.Append.Entries = raftlog.EntriesToWire(entries)
 		}
 		r.send(order.Site, PathBurst, &wire.Envelope{Raft: []*wire.RaftMessage{order.Append}, Unordered: true})
 		return true

@@ -50,8 +50,8 @@ func (r *Replica) strained() bool { return r.Strained() || r.Longest > TickPerio
 func (r *Replica) planCatchUp(quorate bool) {
 	strained := r.now-r.pacing.strainedAt < strainedFor
 	for _, p := range r.peers {
-		lags := !r.caughtUp(p.heartbeat.Replica)
-		if !lags || !r.hears(p) || p.keptUpAt == 0 {
+		lags := !r.caughtUp(p.Heartbeat.Replica)
+		if !lags || !p.Heard() || p.keptUpAt == 0 {
 			p.keptUpAt = r.now
 			p.gain = firstCatchUpRate
 		}

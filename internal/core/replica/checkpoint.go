@@ -10,13 +10,12 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	// entryOverheadBytes is roughly what an entry costs in memory beyond its data.
-	entryOverheadBytes = 200
 	// A checkpoint waits for calmAfterElection, or for minCheckpointGap, only until the log has grown by
 	// this many checkpoints' worth.
 	maxCheckpointsPutOff, maxCheckpointsJoined = 8, 24
@@ -117,7 +116,8 @@ func (r *Replica) takeCheckpoint() StateWrite {
 		HoldUs: Microseconds(r.hold.until - r.now - limits.MostHold),
 	}
 	keptAfter := min(r.logToKeep(), r.applied)
-	r.log.spill.keptAfter, r.table.freesLog = keptAfter, false
+	r.log.KeepAfter(keptAfter)
+	r.table.freesLog = false
 	var past iter.Seq[ChangeBlock]
 	if chronicler, ok := r.machine.(Chronicler); ok {
 		past, r.table.pastSaved = chronicler.TakeChanges()
@@ -134,7 +134,7 @@ func (r *Replica) compact(previous uint64) {
 	wanted, awaited := r.logNeeded()
 	first, _ := r.log.MemoryStorage.FirstIndex()
 	kept := &r.footprint.kept
-	r.spillOver(nil, awaited)
+	r.log.Spill(nil, awaited)
 	if *kept = 0; first > r.table.saved.Index {
 		return
 	}
@@ -143,10 +143,10 @@ func (r *Replica) compact(previous uint64) {
 	// Leaving some room spares the next calls this work.
 	limit := r.keptLimit() / 8 * 7
 	for _, entry := range slices.Backward(entries) {
-		index, size := entry.GetIndex(), len(entry.Data)+entryOverheadBytes
+		index, size := entry.GetIndex(), len(entry.Data)+raftlog.EntryOverheadBytes
 		spare := index <= previous || *kept >= checkpointsKept*r.CheckpointBytes
 		if spare && index <= min(wanted, awaited) || index <= awaited && *kept >= maxCheckpointsKept*r.CheckpointBytes || *kept+size > limit {
-			r.spillOver(entries[:index-first+1], awaited)
+			r.log.Spill(entries[:index-first+1], awaited)
 			must(r.log.Compact(index))
 			return
 		}
@@ -163,7 +163,7 @@ func (r *Replica) logNeeded() (wanted, awaited uint64) {
 	}
 	first, _ := r.log.FirstIndex()
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		p := r.peer(r.membership.site(id))
+		p := r.peer(r.membership.Site(id))
 		if p == nil {
 			return
 		}
@@ -171,13 +171,24 @@ func (r *Replica) logNeeded() (wanted, awaited uint64) {
 			p.matched, p.matchedAt = progress.Match, r.now
 		}
 		// The follower need not be heard: it sends no heartbeat while it loads a large snapshot.
-		if copied := r.snapshots.readBy(p.site); copied > progress.Match && copied+1 >= first {
+		if copied := r.snapshots.readBy(p.Site); copied > progress.Match && copied+1 >= first {
 			awaited = min(awaited, copied)
-		} else if r.hears(p) && progress.Match+1 >= first {
+		} else if p.Heard() && progress.Match+1 >= first {
 			if wanted = min(wanted, progress.Match); r.now-p.matchedAt < snapshotPatience {
 				awaited = min(awaited, progress.Match)
 			}
 		}
 	})
 	return wanted, awaited
+}
+
+// logToKeep is the index after which the disk should keep the log beyond a checkpoint, or the greatest if it should not.
+// It does so for a follower that is a whole checkpoint behind, in at most half of the room that it has to spare.
+func (r *Replica) logToKeep() uint64 {
+	_, awaited := r.logNeeded()
+	kept := r.log.SpilledBytes() + r.footprint.kept
+	if awaited > r.table.saved.Index || awaited < r.log.KeptAfter() || kept > r.HeldLogBytes || r.log.SpilledBytes()/2 > r.footprint.Disk {
+		return math.MaxUint64
+	}
+	return awaited
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -81,10 +82,10 @@ func (r *Replica) abridge(p *peer, messages []*wire.RaftMessage) bool {
 		}
 		for i, whole := range message.Entries {
 			c := r.copiedIn(whole)
-			if c == nil || !slices.Contains(c.sites, p.site) {
+			if c == nil || !slices.Contains(c.sites, p.Site) {
 				continue
 			}
-			c.sites = slices.DeleteFunc(c.sites, func(site string) bool { return site == p.site })
+			c.sites = slices.DeleteFunc(c.sites, func(site string) bool { return site == p.Site })
 			message.Entries[i] = &wire.Entry{
 				Term: whole.Term, Index: whole.Index, Data: whole.Data[:len(whole.Data)-len(c.frame.Command)],
 				Abridged: &wire.Abridgement{Site: c.site, Stream: c.stream, Sequence: c.sequence, Checksum: c.checksum},
@@ -115,7 +116,7 @@ func (r *Replica) leavesValues() bool {
 	if len(r.survivors) == 0 || !slices.ContainsFunc(r.proposals.pending, func(p *proposal) bool { return p.copied != nil }) {
 		return false
 	}
-	return slices.ContainsFunc(r.peers, func(p *peer) bool { return r.sameRegion(p.site, r.Site) && r.couldLead(p) })
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return r.sameRegion(p.Site, r.Site) && r.couldLead(p) })
 }
 
 // supply answers a follower that lacks some copies.
@@ -159,7 +160,7 @@ func (r *Replica) onSupplied(whole *wire.Entry) {
 }
 
 func newEarlyAppend(message *wire.RaftMessage) *earlyAppend {
-	a := &earlyAppend{Message: MessageFromWire(message)}
+	a := &earlyAppend{Message: raftlog.MessageFromWire(message)}
 	for i, entry := range message.Entries {
 		if entry.Abridged != nil {
 			a.gaps = append(a.gaps, gap{entry: a.Entries[i], Abridgement: entry.Abridged})

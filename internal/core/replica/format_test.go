@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -23,9 +24,9 @@ func (v *versioned) SetFormat(format Format) { v.formats = append(v.formats, for
 // offer hands the replica one committed command of a format, from the leader of a later term.
 func (l *loner) offer(format Format) {
 	const term = 100
-	lastTerm, last := l.core.log.last()
+	lastTerm, last := l.core.log.Last()
 	data := wire.Encode(&wire.Proposal{Term: term, Command: []byte("x"), Format: uint32(format)})
-	l.core.step(MessageFromWire(&wire.RaftMessage{
+	l.core.step(raftlog.MessageFromWire(&wire.RaftMessage{
 		Type: int32(raftpb.MsgApp), From: 99, To: l.core.identity.Replica, Term: term, LogTerm: lastTerm, Index: last, Commit: last + 1,
 		Entries: []*wire.Entry{{Term: term, Index: last + 1, Data: data}},
 	}))
@@ -64,7 +65,7 @@ type laterLog struct{ *loner }
 
 func (l laterLog) Open() Saved {
 	data := wire.Encode(&wire.Proposal{Format: uint32(CurrentFormat + 1)})
-	return Saved{Entries: EntriesFromWire([]*wire.Entry{{Term: l.checkpoint.Term, Index: l.checkpoint.Index + 1, Data: data}})}
+	return Saved{Entries: raftlog.EntriesFromWire([]*wire.Entry{{Term: l.checkpoint.Term, Index: l.checkpoint.Index + 1, Data: data}})}
 }
 
 func TestADiskOfALaterFormatIsLeftUntouched(t *testing.T) {

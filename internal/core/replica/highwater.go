@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"example.com/kestrel/internal/core/replica/detector"
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -36,17 +38,17 @@ func (r *Replica) highWater(site uint64) *wire.HighWater {
 
 // raiseHighWater takes what a peer says of itself. A run that has a vote has caught up, so it starts afresh.
 func (r *Replica) raiseHighWater(p *peer) {
-	site := siteHash(p.site)
+	site := siteHash(p.Site)
 	lineage, old := p.run.GetLineage(), r.highWater(site)
-	afresh := p.heartbeat.Trust == wire.Trust_PROVEN && lineage != old.GetLineage()
+	afresh := p.Heartbeat.Trust == wire.Trust_PROVEN && lineage != old.GetLineage()
 	// The indexes of a disk that is unconfirmed may be another cluster's.
-	if p.heartbeat.Unconfirmed || !afresh && p.heartbeat.Applied <= old.GetApplied() {
+	if p.Heartbeat.Unconfirmed || !afresh && p.Heartbeat.Applied <= old.GetApplied() {
 		return
 	}
 	// Writes that are under way share the list.
 	stale := func(mark *wire.HighWater) bool { return mark == old || r.hasLeft(mark.Site) }
 	r.identity.HighWaters = slices.DeleteFunc(slices.Clone(r.identity.HighWaters), stale)
-	r.identity.HighWaters = append(r.identity.HighWaters, &wire.HighWater{Site: site, Lineage: lineage, Applied: p.heartbeat.Applied})
+	r.identity.HighWaters = append(r.identity.HighWaters, &wire.HighWater{Site: site, Lineage: lineage, Applied: p.Heartbeat.Applied})
 	r.highWatersUnsaved = true
 }
 
@@ -56,13 +58,13 @@ func (r *Replica) checkHighWater(p *peer) {
 	if !r.behindHighWater(p) {
 		return
 	}
-	mark, found := p.heartbeat.HighWater, Exposures{Disks: 1}
+	mark, found := p.Heartbeat.HighWater, Exposures{Disks: 1}
 	if mark.Lineage == r.identity.Lineage {
 		found.Proofs = 1
 	} else if r.wentBack || r.trust() == wire.Trust_PROVEN {
 		return
 	}
-	r.Logger.Warn("the disk is older than a peer has seen it, and has lost writes", "peer", p.site, "applied", mark.Applied, "log_ends", r.LastIndex())
+	r.Logger.Warn("the disk is older than a peer has seen it, and has lost writes", "peer", p.Site, "applied", mark.Applied, "log_ends", r.LastIndex())
 	r.Exposures(found)
 }
 
@@ -83,13 +85,14 @@ func (r *Replica) heedExposures() bool {
 
 // behindHighWater reports whether the disk passes for one that remembers, and lacks entries that the peer has heard the site apply.
 func (r *Replica) behindHighWater(p *peer) bool {
-	return !p.heartbeat.Unconfirmed && p.heartbeat.HighWater.GetApplied() > r.LastIndex() && r.remembers()
+	return !p.Heartbeat.Unconfirmed && p.Heartbeat.HighWater.GetApplied() > r.LastIndex() && r.remembers()
 }
 
 // saveHighWaters spends a write on them once no other has come along, unless the disk is slow or short of room.
 func (r *Replica) saveHighWaters() {
-	resting := len(r.appends) == 0 && r.now-r.lastWrite.at > highWaterRest
-	if r.highWatersUnsaved && resting && r.lastWrite.took < slowWrite && r.footprint.Shortage == nil {
-		r.append(LogWrite{}, nil)
+	lastAt, lastTook := r.writer.Last()
+	resting := r.writer.Idle() && r.now-lastAt > highWaterRest
+	if r.highWatersUnsaved && resting && lastTook < detector.SlowWrite && r.footprint.Shortage == nil {
+		r.writer.Append(raftlog.Write{}, nil)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func TestAReplicaThatLacksWhatItAcknowledgedStartsAgainEmpty(t *testing.T) {
 	r := l.core
 	r.addPeer("b")
 	dismissedBy := func(term, commit uint64) bool {
-		r.onRaft("b", MessageFromWire(&wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), From: 99, To: r.identity.Replica, Term: term, Commit: commit}))
+		r.onRaft("b", raftlog.MessageFromWire(&wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), From: 99, To: r.identity.Replica, Term: term, Commit: commit}))
 		_, dismissed := r.Dismissed()
 		return dismissed
 	}

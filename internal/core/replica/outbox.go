@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -52,12 +53,12 @@ func (r *Replica) Hurry() {
 
 // siteOf also knows replicas that the applied membership does not name yet.
 func (r *Replica) siteOf(replica uint64) string {
-	if site := r.membership.site(replica); site != "" {
+	if site := r.membership.Site(replica); site != "" {
 		return site
 	}
 	for _, p := range r.peers {
-		if p.heartbeat.Replica == replica && replica != 0 {
-			return p.site
+		if p.Heartbeat.Replica == replica && replica != 0 {
+			return p.Site
 		}
 	}
 	return ""
@@ -132,15 +133,15 @@ func merge(first, second *raftpb.Message) bool {
 
 // flush sends what is due, and returns when the rest will be.
 func (r *Replica) flush() time.Duration {
-	next := r.releaseHeld()
+	next := r.flushLog()
 	for _, p := range r.peers {
 		for p.heartbeatDue || len(p.small) > 0 {
 			n := min(len(p.small), maxRaftPerDatagram)
-			r.send(p.site, PathDatagram, &wire.Envelope{Heartbeat: r.heartbeatFor(p), Raft: messagesToWire(p.small[:n])})
+			r.send(p.Site, PathDatagram, &wire.Envelope{Heartbeat: r.heartbeatFor(p), Raft: raftlog.MessagesToWire(p.small[:n])})
 			p.small, p.heartbeatDue, p.heartbeatAt = p.small[n:], false, r.now
 		}
 		if p.wanted != nil {
-			r.onChunkRequest(p.site, p.wanted)
+			r.onChunkRequest(p.Site, p.wanted)
 		}
 		if r.paces(p) {
 			next = min(next, r.sendPaced(p))
@@ -163,7 +164,7 @@ func (r *Replica) flush() time.Duration {
 
 func (r *Replica) streamDue(p *peer) time.Duration {
 	switch {
-	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.heartbeat.Eager:
+	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.Heartbeat.Eager:
 		return r.now
 	case r.now < r.hold.until:
 		// A follower counts the hold from when it gets the entry.
@@ -180,15 +181,15 @@ func (r *Replica) streamDue(p *peer) time.Duration {
 // planHolds works out how long each voter's entries can wait without delaying their commit.
 func (r *Replica) planHolds() {
 	var voters []*peer
-	for _, site := range r.membership.voterSites {
-		if p := r.peer(site); p != nil && r.sound(r.membership.seat(site), site) && r.caughtUp(p.heartbeat.Replica) {
+	for _, site := range r.membership.VoterSites {
+		if p := r.peer(site); p != nil && r.sound(r.membership.Seat(site), site) && r.caughtUp(p.Heartbeat.Replica) {
 			voters = append(voters, p)
 		}
 	}
-	slices.SortStableFunc(voters, func(a, b *peer) int { return cmp.Compare(r.distance(a.site), r.distance(b.site)) })
-	needed := len(r.membership.voterSites) / 2
+	slices.SortStableFunc(voters, func(a, b *peer) int { return cmp.Compare(r.distance(a.Site), r.distance(b.Site)) })
+	needed := len(r.membership.VoterSites) / 2
 	// No commit should depend on a voter that may be switched off. It still gets its entries in time to help.
-	if staying := slices.DeleteFunc(slices.Clone(voters), func(p *peer) bool { return r.Drained(p.site) }); len(staying) >= needed {
+	if staying := slices.DeleteFunc(slices.Clone(voters), func(p *peer) bool { return r.Drained(p.Site) }); len(staying) >= needed {
 		voters = staying
 	}
 	r.planCarriage(voters)
@@ -196,13 +197,13 @@ func (r *Replica) planHolds() {
 	if needed > 0 && len(voters) >= needed && len(r.membership.Outgoing) == 0 {
 		// Sites may be nearer than the topology says, as on one machine. Nothing should wait for that.
 		decider := voters[needed-1]
-		r.steering.quorumRoundTrip = min(r.distance(decider.site), cmp.Or(decider.answersIn, never))
+		r.steering.quorumRoundTrip = min(r.distance(decider.Site), cmp.Or(decider.answersIn, never))
 	}
 	r.planCatchUp(len(voters) >= needed && len(r.membership.Outgoing) == 0)
 	for _, p := range r.peers {
 		p.hold = maxHold
 		if place := slices.Index(voters, p); place < needed || len(r.membership.Outgoing) > 0 {
-			p.hold = r.slack(r.distance(p.site))
+			p.hold = r.slack(r.distance(p.Site))
 		}
 	}
 }
@@ -229,13 +230,13 @@ func (r *Replica) sendStream(p *peer) {
 	if last := p.stream[len(p.stream)-1]; len(last.Entries) > 0 && p.timed == 0 {
 		p.timed, p.timedAt = last.GetIndex()+uint64(len(last.Entries)), r.now
 	}
-	if messages := messagesToWire(p.stream); r.abridge(p, messages) || !r.consign(p, messages) {
+	if messages := raftlog.MessagesToWire(p.stream); r.abridge(p, messages) || !r.consign(p, messages) {
 		envelope := &wire.Envelope{Raft: messages, Unordered: p.consigned != 0}
 		if r.awaitsSeat(p) {
 			// The append is for an identity that the peer takes only on a heartbeat, which must not come later.
 			envelope.Heartbeat = r.heartbeatFor(p)
 		}
-		r.send(p.site, PathLog, envelope)
+		r.send(p.Site, PathLog, envelope)
 	}
 	clear(p.stream)
 	p.stream, p.streamBytes, p.urgent = p.stream[:0], 0, false

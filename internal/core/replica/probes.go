@@ -10,7 +10,7 @@ import (
 type logEnd struct{ term, index uint64 }
 
 func (r *Replica) logEnd() logEnd {
-	term, index := r.log.last()
+	term, index := r.log.Last()
 	return logEnd{term, index}
 }
 
@@ -47,7 +47,7 @@ func (r *Replica) probeAgain() {
 	}
 	var probed []uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State == tracker.StateProbe && id != r.identity.Replica && r.sound(id, r.membership.site(id)) {
+		if progress.State == tracker.StateProbe && id != r.identity.Replica && r.sound(id, r.membership.Site(id)) {
 			probed = append(probed, id)
 		}
 	})

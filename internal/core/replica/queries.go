@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -247,12 +248,12 @@ func (r *Replica) unpark(topic string, answered func(*parkedQuery) bool) {
 // leaving reports whether those who wait here for news should go elsewhere: the replica is leaving
 // its group, is behind it, or is cut off from it.
 func (r *Replica) leaving() bool {
-	return r.resigned || !r.seated() || r.stalled() || r.behind() || r.cutOff()
+	return r.resigned || !r.seated() || r.detector.Stalled() || r.detector.Behind() || r.cutOff()
 }
 
 // cutOff reports whether the replica has had no leader and no majority for longer than an election takes.
 func (r *Replica) cutOff() bool {
-	return !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter+r.ownDelay()
+	return !r.led() && !r.inTouch() && r.detector.SinceLed() > 2*detector.SuspectAfter+r.detector.OwnDelay()
 }
 
 func (r *Replica) expireQueries() {
@@ -265,7 +266,7 @@ func (r *Replica) expireQueries() {
 			return false
 		}
 		// The batch keeps its number, so an answer that is only slow still serves it.
-		if batch.term == r.identity.Term && r.hasLeader() && r.now-batch.reads[0].since < readTimeout+r.ownDelay() {
+		if batch.term == r.identity.Term && r.hasLeader() && r.now-batch.reads[0].since < readTimeout+r.detector.OwnDelay() {
 			batch.askedAt, q.overdue = r.now, q.overdue || batch.index == 0
 			return false
 		}
@@ -273,7 +274,7 @@ func (r *Replica) expireQueries() {
 		return true
 	})
 	q.unasked = slices.DeleteFunc(q.unasked, func(read *read) bool {
-		if waited := r.now - read.since; waited < leaderWait+r.ownDelay() || waited < readTimeout+r.ownDelay() && r.hasLeader() {
+		if waited := r.now - read.since; waited < leaderWait+r.detector.OwnDelay() || waited < readTimeout+r.detector.OwnDelay() && r.hasLeader() {
 			return false
 		}
 		q.reads--

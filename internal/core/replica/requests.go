@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/kestrel/internal/core/replica/members"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -16,7 +17,6 @@ const (
 	MaxCommandBytes = 6 << 20
 	// A read's answer of this size travels apart, so that no grant or write's result waits behind it.
 	bulkAnswerBytes = 256 << 10
-	maxVoters       = 9
 )
 
 // caller is where the answer to a request goes.
@@ -47,14 +47,14 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 	case request.Snapshot != nil && request.Stale && r.hasState():
 		c.path = PathBulk
 		r.onSnapshotRequest(c, request.Snapshot, true)
-	case !r.seated() || r.stalled() || r.behind() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
+	case !r.seated() || r.detector.Stalled() || r.detector.Behind() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case !request.Stale && r.CutFromLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))
 	case request.Desired != nil && !validDesiredVoters(request.Desired.Sites):
-		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "a group has 1 to %d voters, each on its own site", maxVoters))
+		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "a group has 1 to %d voters, each on its own site", members.MaxVoters))
 	case request.Snapshot != nil:
 		c.path = PathBulk
 		r.onSnapshotRequest(c, request.Snapshot, false)
@@ -74,7 +74,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 
 func validDesiredVoters(sites []string) bool {
 	distinct := slices.Compact(slices.Sorted(slices.Values(sites)))
-	return len(sites) > 0 && len(sites) <= maxVoters && len(distinct) == len(sites) && distinct[0] != ""
+	return len(sites) > 0 && len(sites) <= members.MaxVoters && len(distinct) == len(sites) && distinct[0] != ""
 }
 
 // onSnapshotRequest serves a backup. A new view holds every command answered before the request,
@@ -112,7 +112,7 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 	}
 	r.streams.Describe(reply, r.credit())
 	if c.membersIndex < r.membership.Index {
-		reply.Voters = r.membership.voterSites
+		reply.Voters = r.membership.VoterSites
 	}
 	return reply
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -63,13 +64,6 @@ type footprint struct {
 	past int
 }
 
-func entriesBytes(entries []*raftpb.Entry) (bytes int) {
-	for _, entry := range entries {
-		bytes += len(entry.Data) + entryOverheadBytes
-	}
-	return bytes
-}
-
 // unsavedLog is the log that no finished checkpoint covers.
 func (r *Replica) unsavedLog() int {
 	return r.table.savingBytes + r.table.unsavedBytes + r.footprint.unapplied
@@ -95,7 +89,7 @@ func (r *Replica) hasRoomFor(bytes int) bool {
 // committed are no reason to: it may take more entries to commit them.
 func (r *Replica) sheds(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.logRoom() < -r.unsavedLimit()/2 &&
-		(r.table.saving != nil || len(r.appends) > 0 || len(r.applying.batches) > 0)
+		(r.table.saving != nil || !r.writer.Idle() || len(r.applying.batches) > 0)
 }
 
 // fit tells the node what the replica holds, and gives up what no longer fits.
@@ -128,14 +122,14 @@ func (r *Replica) keptLimit() int {
 func (r *Replica) Shortage() *wire.Shortage {
 	of := func(site string) *wire.Shortage {
 		if p := r.peer(site); p != nil {
-			return p.heartbeat.Shortage
+			return p.Heartbeat.Shortage
 		}
 		return r.footprint.Shortage
 	}
 	var worst *wire.Shortage
-	for _, site := range r.membership.voterSites {
+	for _, site := range r.membership.VoterSites {
 		short := of(site)
-		if short == nil || !r.sound(r.membership.seat(site), site) || short.Disk == wire.Shortage_EXHAUSTED && r.membership.majority(
+		if short == nil || !r.sound(r.membership.Seat(site), site) || short.Disk == wire.Shortage_EXHAUSTED && r.membership.Majority(
 			func(replica uint64, site string) bool {
 				return r.sound(replica, site) && of(site).GetDisk() != wire.Shortage_EXHAUSTED
 			}) {
@@ -182,3 +176,15 @@ func (r *Replica) replay(backlog Backlog) error {
 		r.fit()
 	}
 }
+
+// full reports whether the replica needs room that only an overdue checkpoint could make.
+func (r *Replica) full() bool {
+	return r.table.saving != nil && r.now-r.table.takenAt > detector.StallAfter && (r.logRoom() <= 0 || r.exhausted())
+}
+
+func (r *Replica) exhausted() bool {
+	return r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED || r.now < r.snapshots.noRoomUntil && r.detector.Behind()
+}
+
+// lagging is the opposite of having caught up, and being able to take more.
+func (r *Replica) lagging() bool { return r.detector.Behind() || r.full() }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func logBytes(t *testing.T, r *Replica) int {
 	first, _ := r.log.FirstIndex()
 	entries, err := r.log.Entries(first, r.LastIndex()+1, 1<<40)
 	require.NoError(t, err)
-	return entriesBytes(entries)
+	return raftlog.Bytes(entries)
 }
 
 func TestTheLogStaysWithinItsRoom(t *testing.T) {
@@ -71,7 +72,7 @@ func TestEntriesAreShedFarBehindACheckpoint(t *testing.T) {
 	// A follower's leader may have more memory than it has.
 	confine(l, 24<<20)
 	l.run(3, time.Millisecond)
-	entries := MessageFromWire(&wire.RaftMessage{Type: int32(raftpb.MsgApp), Entries: []*wire.Entry{{}}})
+	entries := raftlog.MessageFromWire(&wire.RaftMessage{Type: int32(raftpb.MsgApp), Entries: []*wire.Entry{{}}})
 	require.True(t, l.core.sheds(entries))
 	l.slow = false
 	l.run(3, time.Millisecond)

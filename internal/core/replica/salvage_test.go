@@ -20,7 +20,7 @@ func (w *witness) VotersChanged(index uint64) { w.changes = append(w.changes, in
 func TestSalvageReplaysChangesOfVoters(t *testing.T) {
 	r, machine := newLoner(t).core, &witness{}
 	r.machine = machine
-	term, last := r.log.last()
+	term, last := r.log.Last()
 	for i, step := range []*raftpb.ConfChangeV2{
 		{Changes: change(raftpb.ConfChangeAddLearnerNode, 2)},
 		{Changes: change(raftpb.ConfChangeAddNode, 2), Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()},

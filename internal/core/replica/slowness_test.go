@@ -6,44 +6,47 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/wire"
 )
 
 func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
-	r := &Replica{Config: Config{Site: "b"}, now: time.Minute}
-	r.membership.voterSites, r.pacing.strainedAt = []string{"a", "b", "c", "d", "e"}, longAgo
-	r.lag.keepsUp = true
+	r := bare("b")
+	r.detector.SetVoters([]string{"a", "b", "c", "d", "e"})
+	r.pacing.strainedAt = longAgo
 	hear := func(site string, roundTrip time.Duration) {
-		r.addPeer(site).echo = echo{sentAt: r.now - roundTrip, roundTrip: roundTrip}
+		r.addPeer(site).Take(&wire.Heartbeat{EchoMs: uint64((r.now - roundTrip).Milliseconds()), Leading: site == "a", Applied: 1})
 	}
 	offer := func() time.Duration {
 		heartbeat := &wire.Heartbeat{}
 		r.describeSlowness(heartbeat, r.peer("a"))
-		return fromMilliseconds(heartbeat.CommitMs)
+		return detector.FromMilliseconds(heartbeat.CommitMs)
 	}
 	hear("a", 2*time.Millisecond)
 	hear("c", 80*time.Millisecond)
 	r.addPeer("d")
 	r.addPeer("e")
+	r.detector.NoteLag(1, true)
 	require.Zero(t, offer(), "to another follower")
-	r.election.leaderSite = "a"
+	r.detector.HeardLeader("a")
 	require.Equal(t, time.Hour, offer(), "with a bare majority")
 	hear("d", 120*time.Millisecond)
 	require.Equal(t, 120*time.Millisecond, offer())
-	r.lag.keepsUp = false
+	r.peer("a").Take(&wire.Heartbeat{Applied: 2})
+	r.detector.NoteLag(1, false)
 	require.Zero(t, offer(), "from a follower that lags")
-	r.lag.keepsUp = true
+	r.detector.NoteLag(2, false)
 	r.pacing.strainedAt = r.now - time.Second
 	require.Zero(t, offer(), "from a node that is short of processor time itself")
 }
 
 func TestLoadThatStarvesEveryLeaderIsPassedOnOnlyOnce(t *testing.T) {
-	r := &Replica{Config: Config{Site: "b"}, now: time.Minute}
+	r := bare("b")
 	r.Starved = true
 	last := r.addPeer("a")
-	last.heardAt, last.heartbeat.CommitMs = r.now, 80
+	last.Take(&wire.Heartbeat{CommitMs: 80})
 	require.False(t, r.sharesShortage())
-	last.heartbeat.LedSlowlyMs = 300
+	last.Heartbeat.LedSlowlyMs = 300
 	require.True(t, r.sharesShortage())
 	r.Starved = false
 	require.False(t, r.sharesShortage(), "a leader with a bad link")

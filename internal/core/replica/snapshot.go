@@ -124,7 +124,7 @@ func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvag
 
 func (r *Replica) closeViews(unusedSince time.Duration) {
 	r.snapshots.views = slices.DeleteFunc(r.snapshots.views, func(view *openView) bool {
-		if reader := r.peer(view.reader); view.usedAt >= unusedSince || unusedSince != never && reader != nil && r.hears(reader) && reader.heartbeat.Copying == view.id {
+		if reader := r.peer(view.reader); view.usedAt >= unusedSince || unusedSince != never && reader != nil && reader.Heard() && reader.Heartbeat.Copying == view.id {
 			return false
 		}
 		view.Close()
@@ -140,7 +140,7 @@ func (r *Replica) Fetching() bool {
 		return false
 	}
 	source := r.peer(f.site)
-	return source != nil && r.hears(source) && r.now-f.heardAt < chunkRetry/2+2*r.snapshots.slowness
+	return source != nil && source.Heard() && r.now-f.heardAt < chunkRetry/2+2*r.snapshots.slowness
 }
 
 // startFetch answers a leader's announcement of a snapshot.
@@ -270,7 +270,7 @@ func (r *Replica) tickSnapshots() {
 			r.abandonFetch()
 		} else if r.now-f.heardAt > snapshotPatience+2*s.slowness {
 			// The source may be gone, or the link too slow for even one chunk.
-			if source := r.peer(f.site); source != nil && r.hears(source) && source.heartbeat.Leading {
+			if source := r.peer(f.site); source != nil && source.Heard() && source.Heartbeat.Leading {
 				s.slowness = min(s.slowness+chunkRetry, slowestChunk)
 			}
 			r.abandonFetch()
@@ -286,7 +286,7 @@ func (r *Replica) tickSnapshots() {
 	// Announcing again is harmless, and makes up for a lost announcement or a failed fetch.
 	var waiting []uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		p := r.peer(r.membership.site(id))
+		p := r.peer(r.membership.Site(id))
 		if progress.State == tracker.StateSnapshot && p != nil && r.now-p.announcedAt > time.Second {
 			waiting = append(waiting, id)
 		}

@@ -39,7 +39,7 @@ func (r *Replica) swapVoters(called uint64) {
 	}
 	switch {
 	case !r.prudent(next):
-	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.desires):
+	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.Desires):
 	case !reseats && !r.callVoters(next.voters, called):
 	case reseats && len(next.voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):
 	default:
@@ -51,15 +51,15 @@ func (r *Replica) swapVoters(called uint64) {
 // newcomers returns the runs that a swap names. The leader too learns them only from the entry, since Raft may drop the proposal.
 func (r *Replica) newcomers(next swap) (runs []*wire.Run) {
 	for _, voter := range next.voters {
-		if !r.membership.votes(voter) {
-			runs = append(runs, r.peer(r.membership.site(voter)).run)
+		if !r.membership.Votes(voter) {
+			runs = append(runs, r.peer(r.membership.Site(voter)).run)
 		}
 	}
 	return runs
 }
 
 func (r *Replica) promotable(learner uint64) bool {
-	return r.caughtUp(learner) && r.peer(r.membership.site(learner)).heartbeat.MembersIndex >= r.membership.Index
+	return r.caughtUp(learner) && r.peer(r.membership.Site(learner)).Heartbeat.MembersIndex >= r.membership.Index
 }
 
 // planReseat gives one site's seat to its new identity. A site fills only one of its two seats in
@@ -72,7 +72,7 @@ func (r *Replica) planReseat() swap {
 		return next
 	}
 	for _, learner := range m.Learners {
-		if seat := m.seat(m.site(learner)); seat != 0 && r.promotable(learner) {
+		if seat := m.Seat(m.Site(learner)); seat != 0 && r.promotable(learner) {
 			next.remove(seat)
 			next.add(learner)
 			break
@@ -86,7 +86,7 @@ func (r *Replica) planMoves() swap {
 	m := r.membership
 	next := swap{voters: slices.Clone(m.Voters)}
 	for _, learner := range m.Learners {
-		if site := m.site(learner); m.seat(site) == 0 && r.promotable(learner) {
+		if site := m.Site(learner); m.Seat(site) == 0 && r.promotable(learner) {
 			if leaving := r.mostDispensable(next.voters, site); leaving != 0 {
 				next.remove(leaving)
 			}
@@ -105,20 +105,20 @@ func (r *Replica) planMoves() swap {
 func (r *Replica) planBench() swap {
 	m := r.membership
 	next := swap{voters: slices.Clone(m.Voters)}
-	silent := slices.DeleteFunc(slices.Clone(m.voterSites), func(site string) bool {
+	silent := slices.DeleteFunc(slices.Clone(m.VoterSites), func(site string) bool {
 		p := r.peer(site)
-		return p == nil || r.ran-p.heardRan < benchAfter || r.hears(p) || r.beyondLink(p)
+		return p == nil || p.SilentFor() < benchAfter || p.Heard() || p.BeyondLink()
 	})
 	if len(m.Voters) == 5 && len(silent) == 2 {
-		next.remove(m.seat(silent[1]))
+		next.remove(m.Seat(silent[1]))
 	}
 	return next
 }
 
 // Indispensable lists the sound voters if the group has lost so many that it needs them all, and otherwise none.
 func (r *Replica) Indispensable() []string {
-	voters := r.membership.voterSites
-	sound := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return !r.sound(r.membership.seat(site), site) })
+	voters := r.membership.VoterSites
+	sound := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return !r.sound(r.membership.Seat(site), site) })
 	if len(sound) == len(voters) || len(sound) > len(voters)/2+1 {
 		return nil
 	}
@@ -129,12 +129,12 @@ func (r *Replica) Indispensable() []string {
 // the present and the desired voters do. Four voters on the way between three and five would not.
 func (r *Replica) prudent(next swap) bool {
 	m := r.membership
-	if len(next.changes) == 0 || m.count(next.voters, r.sound) <= len(next.voters)/2 {
+	if len(next.changes) == 0 || m.Count(next.voters, r.sound) <= len(next.voters)/2 {
 		return false
 	}
 	soundSites := func(voters []uint64) (sites []string) {
 		for _, voter := range voters {
-			if site := m.site(voter); r.sound(voter, site) {
+			if site := m.Site(voter); r.sound(voter, site) {
 				sites = append(sites, site)
 			}
 		}
@@ -179,8 +179,8 @@ func (r *Replica) callVoters(voters []uint64, called uint64) bool {
 func (r *Replica) mostDispensable(voters []uint64, newcomer string) uint64 {
 	best, bestScore := uint64(0), -1
 	for _, voter := range voters {
-		site := r.membership.site(voter)
-		if r.membership.desires(site) {
+		site := r.membership.Site(voter)
+		if r.membership.Desires(site) {
 			continue
 		}
 		score := 0

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/detector"
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -17,28 +19,28 @@ const maxTailBytes = 4 * maxAppendBytes
 //
 // A log that ends in the present term is a prefix of the leader's, so this sends only what the leader could have.
 func (r *Replica) shareTail() {
-	term, last := r.log.last()
-	if r.role != raft.StateFollower || r.leader == 0 || term != r.identity.Term || r.ledWithin(r.Scaled(missedAfter)) || r.now-r.election.ledAt > r.Scaled(suspectAfter) {
+	term, last := r.log.Last()
+	if r.role != raft.StateFollower || r.leader == 0 || term != r.identity.Term || r.detector.LedWithin(detector.TwoMissedAfter) || r.detector.SinceLed() > r.Scaled(detector.SuspectAfter) {
 		return
 	}
 	survivor := func(p *peer) bool {
 		// A leader that has restarted is a follower in its own term, and must get nothing in its own name.
-		return p.heartbeat.Replica != r.leader && p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+r.Scaled(TickPeriod) && p.heartbeat.Term == term &&
-			r.membership.votes(p.heartbeat.Replica) && r.sound(p.heartbeat.Replica, p.site)
+		return p.Heartbeat.Replica != r.leader && p.Site != r.detector.LastLeader() && p.HeardAt > r.detector.LedAt()+r.Scaled(TickPeriod) && p.Heartbeat.Term == term &&
+			r.membership.Votes(p.Heartbeat.Replica) && r.sound(p.Heartbeat.Replica, p.Site)
 	}
 	if slices.ContainsFunc(r.peers, func(p *peer) bool { return survivor(p) && r.precedes(p) }) {
 		return
 	}
 	for _, p := range r.peers {
-		from := p.heartbeat.LastIndex
-		if own, err := r.log.Term(from); err != nil || own != p.heartbeat.LastTerm || from >= last || from < p.sharedTo || !survivor(p) {
+		from := p.Heartbeat.LastIndex
+		if own, err := r.log.Term(from); err != nil || own != p.Heartbeat.LastTerm || from >= last || from < p.sharedTo || !survivor(p) {
 			continue
 		}
 		if entries, err := r.log.Entries(from+1, last+1, maxTailBytes); err == nil {
 			p.sharedTo = from + uint64(len(entries))
-			r.send(p.site, PathLog, &wire.Envelope{Raft: messagesToWire([]*raftpb.Message{{
-				Type: raftpb.MsgApp.Enum(), From: new(r.leader), To: new(p.heartbeat.Replica), Term: &term,
-				LogTerm: new(p.heartbeat.LastTerm), Index: &from, Entries: entries, Commit: new(r.identity.Commit),
+			r.send(p.Site, PathLog, &wire.Envelope{Raft: raftlog.MessagesToWire([]*raftpb.Message{{
+				Type: raftpb.MsgApp.Enum(), From: new(r.leader), To: new(p.Heartbeat.Replica), Term: &term,
+				LogTerm: new(p.Heartbeat.LastTerm), Index: &from, Entries: entries, Commit: new(r.identity.Commit),
 			}})})
 		}
 	}

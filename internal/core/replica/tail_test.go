@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
+	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -28,15 +29,17 @@ func TestARestartedLeaderIsSentNoTailInItsOwnName(t *testing.T) {
 	r, sent := l.core, &addressees{Network: l}
 	l.ask(&wire.Request{Command: []byte("x")})
 	l.run(3, TickPeriod)
-	term, last := r.log.last()
+	term, last := r.log.Last()
 
-	r.Network, r.role, r.leader = sent, raft.StateFollower, leader
-	r.election.ledAt, r.election.leaderSite = r.now-missedAfter, "d"
+	r.Network = sent
+	r.setRole(raft.StateFollower, leader)
+	r.detector.HeardLeader("d")
+	r.SetTime(r.now + detector.TwoMissedAfter)
 	r.membership.Voters = append(r.membership.Voters, leader, survivor)
 	for site, replica := range map[string]uint64{"b": leader, "c": survivor} {
 		p := r.addPeer(site)
-		p.heardAt = r.now
-		p.heartbeat = &wire.Heartbeat{Replica: replica, Term: term, LastTerm: term, LastIndex: last - 1, HearsYou: true, Standing: true}
+		p.HeardAt = r.now
+		p.Heartbeat = &wire.Heartbeat{Replica: replica, Term: term, LastTerm: term, LastIndex: last - 1, HearsYou: true, Standing: true}
 	}
 	r.shareTail()
 	require.Equal(t, []uint64{survivor}, sent.replicas)

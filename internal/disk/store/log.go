@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/wire"
 )
@@ -89,7 +90,7 @@ func (s *Store) ReadLog(index, term uint64) []*raftpb.Entry {
 			break
 		}
 	}
-	return replica.EntriesFromWire(entries)
+	return raftlog.EntriesFromWire(entries)
 }
 
 func (s *Store) truncateLog(checkpoint uint64) {
@@ -105,7 +106,7 @@ func (s *Store) writeLog(writes []replica.LogWrite) {
 		for ; len(records) < len(writes) && bytes < maxSyncBytes; bytes += records[len(records)-1].SizeVT() {
 			write := writes[len(records)]
 			records = append(records, &wire.LogRecord{
-				Identity: write.Identity, Clear: write.Clear, Entries: replica.EntriesToWire(write.Entries), Seal: s.seal, Synced: writes[0].Identity.Writes - 1,
+				Identity: write.Identity, Clear: write.Clear, Entries: raftlog.EntriesToWire(write.Entries), Seal: s.seal, Synced: writes[0].Identity.Writes - 1,
 			})
 		}
 		segment, err := s.log.Append(records)

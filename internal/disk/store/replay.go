@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/wire"
 )
@@ -57,7 +58,7 @@ func (v *survey) visit(segment wal.Segment, encoded []byte) error {
 	for _, entry := range record.Entries {
 		v.places = append(v.places, place{entry.Index, entry.Term, segment, len(entry.Data)})
 	}
-	v.spans.note(segment, record.Clear, replica.EntriesFromWire(record.Entries))
+	v.spans.note(segment, record.Clear, raftlog.EntriesFromWire(record.Entries))
 	return nil
 }
 
@@ -137,7 +138,7 @@ func (s *Store) read(places []place) ([]*raftpb.Entry, error) {
 			return nil, fmt.Errorf("%w: log segment %d changed while it was read", ErrCorrupt, segment)
 		}
 	}
-	return replica.EntriesFromWire(entries), nil
+	return raftlog.EntriesFromWire(entries), nil
 }
 
 // backlog implements replica.Backlog.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -119,7 +120,7 @@ func TestForwardedChangeOfMembersIsDropped(t *testing.T) {
 			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))},
 		}})
 		require.NoError(t, err)
-		entries := replica.EntriesToWire([]*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum(), Data: change}})
+		entries := raftlog.EntriesToWire([]*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum(), Data: change}})
 		forwarded := &wire.RaftMessage{Type: int32(raftpb.MsgProp), From: 2, To: 1, Entries: entries}
 		s.byName["A1"].members[0].receive("B1", &wire.Envelope{Raft: []*wire.RaftMessage{forwarded}})
 		s.runFor(2 * time.Second)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -38,7 +38,7 @@ func FuzzEnvelope(f *testing.F) {
 			return
 		}
 		for _, message := range envelope.Raft {
-			replica.MessageFromWire(message)
+			raftlog.MessageFromWire(message)
 		}
 		envelope.Raft = nil
 		w := newWorld(1, nil)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
-	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/detector"
 )
 
 // troubleLingers is how long after its trouble a controller may take to be heard again.
@@ -35,7 +35,7 @@ func (w *world) blameless(c *controller, cell int) bool {
 		return l.majority(func(s *site) bool { return counts(s, cell) && n.linked(from, s) })
 	}
 	// A heartbeat that straggles in from before a split tells a voter that it is still in touch.
-	haunted := n.ghostAt != 0 && w.now-n.ghostAt < replica.HeardFor
+	haunted := n.ghostAt != 0 && w.now-n.ghostAt < detector.HeardFor
 	headless := !haunted && !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s, (*site).present) })
 	return headless || reaches(c.site, (*site).working) || !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && !n.linked(c.site, s) })
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -127,7 +127,7 @@ func (w *world) healMajority(slowCopies bool) {
 			return len(half) > 0 && votes <= len(half)/2
 		}
 		lost := len(rest) > 0 && (outvoted(l.membership.Voters) || outvoted(l.membership.Outgoing))
-		if !lost || voters == l.membership.VotersIndex || l.changeBeganAt > began || l.changeSentAt > began+2*replica.HeardFor {
+		if !lost || voters == l.membership.VotersIndex || l.changeBeganAt > began || l.changeSentAt > began+2*detector.HeardFor {
 			w.fail(majorityGrants, "the newcomer has no grant; healed %v; %s", healed, l.describe())
 		}
 		w.counts.MajoritiesLost++

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -44,7 +44,7 @@ func (w *world) tellMessage(from *site, to string, message proto.Message) {
 		}
 		text = fmt.Sprintf("/%d %v", cellOf(envelope.Group), rest)
 		for _, decoded := range envelope.Raft {
-			text += " | " + strings.ReplaceAll(raft.DescribeMessage(replica.MessageFromWire(decoded), func([]byte) string { return "" }), "\n", "")
+			text += " | " + strings.ReplaceAll(raft.DescribeMessage(raftlog.MessageFromWire(decoded), func([]byte) string { return "" }), "\n", "")
 		}
 	}
 	w.tell("net %s>%s %s", from, to, text)

@@ -1,4 +1,4 @@
-package replica
+package raftlog
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,7 +30,8 @@ func EntriesFromWire(entries []*wire.Entry) []*raftpb.Entry {
 	return converted
 }
 
-func messagesToWire(messages []*raftpb.Message) []*wire.RaftMessage {
+// MessagesToWire returns messages that share their entries' data.
+func MessagesToWire(messages []*raftpb.Message) []*wire.RaftMessage {
 	converted := make([]*wire.RaftMessage, len(messages))
 	for i, m := range messages {
 		converted[i] = &wire.RaftMessage{
