@@ -1,11 +1,3 @@
-// Package client is the Go library for Kestrel's controllers, host agents and tools.
-//
-// A [Client] reads records and searches for hosts. A [Session] owns records: each grant is a
-// [Lease], whose writes are fenced and whose context says when the controller may act.
-//
-// Every call gives up after 14 seconds unless [WithTimeout] or its context says otherwise. Its
-// error then tells a request that can never apply ([ErrRefused] and the more exact errors) from one
-// that may have applied ([ErrUnknown]). All types are safe for concurrent use.
 package client
 
 import (

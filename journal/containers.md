@@ -56,7 +56,7 @@ After each of the first five steps the cluster became healthy, and the last writ
 
 ## What could not be run
 
-- Grafana itself, which neither Debian nor conda-forge had. The dashboard has never been rendered.
+- Grafana itself. The dashboard has never been rendered.
 - Docker's engine, a push to a registry, and the arm64 image.
 - A second kubelet, a CSI driver's snapshots and a real reboot. Copies of folders stood in for the first two.
 - Pods with a lowered OOM score: root lacked `CAP_SYS_RESOURCE`, so they ran without.

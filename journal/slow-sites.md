@@ -46,7 +46,7 @@ We had blamed the ramps for a gap of 7 s. First writes pass them. Half of that d
 | Build | Election | Expiry | Values | First write |
 |---|---|---|---|---|
 | Permits | 1.22 s | 1.62 s | 3.86 s | 4.32 s |
-| With the write beat, the rules above and other work of that hour | 1.34 s | 1.51 s | 2.39 s | 3.00 s |
+| With the write beat, the rules above and other changes | 1.34 s | 1.51 s | 2.39 s | 3.00 s |
 
 So the time goes into the burst. We did not run the 320 nodes again, nor switch the ramps off.
 

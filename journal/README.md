@@ -1,0 +1,171 @@
+# The journal
+
+Each page is one design decision: the problem, the options with their numbers, and the wrong guesses. A page describes the code of its time, and [the manual](../README.md#manual) describes today's.
+Start with [permits](permits.md), [one failover](burst-timeline.md) and [old disks](coming-back.md). [bugs/](bugs) has a page for each bug, under the name of its [case](../cases/README.md) if it has one.
+The developers, testers and reviewers whom these pages mention are all language models.
+
+## Deciding that an owner is gone
+
+- [Permits and sponsors](permits.md): today's design, and its comparison with the relays.
+- [A sponsor allows all what several have survived](patience-of-the-crowd.md): how a full machine stopped evicting healthy owners.
+- [Time for work on a lossy way](lossy-ways.md): ending an owner that heavy loss lets renew but not write.
+- [An owner that can get no write through is unreachable](proof-of-liveness.md): why heartbeats alone are not life.
+- [A crash is proved by a name that the kernel frees](proof-of-a-crash.md): failing over without waiting for the TTL.
+- [The default TTL](ttl.md): why it is 1.7 s.
+- [A TTL that means what it says](short-ttl.md): elections that shrink with the fleet's setting.
+- [Expiring a session without two believers](expiry.md): why an election restarts no timer.
+- [Who may speak for a session, and what a cancel undoes](who-may-end-a-lease.md): slow readers, late acquires and cancels.
+- [Deleting the relays](deleting-the-relays.md): what went with the old design, and what that broke.
+- [Faults of permits that are still open](open-faults-of-permits.md): late failovers that remain.
+
+## The relays, which permits replaced
+
+- [Renewal traffic that follows sites, not cells](renewal-traffic.md): digests in place of a renewal for each cell.
+- [Renewals on a beat, through one relay](renewal-beat.md): fewer packets for renewals.
+- [One relay at a time](one-relay.md): sending no more when answers are late.
+- [Renewing through a neighbour](neighbour-renewals.md): outliving a starved node.
+- [Patience: learning from false alarms](patience.md): waiting longer after silences that ended by themselves.
+
+## The speed of a failover
+
+- [The baseline](baseline.md): the build that later ones are measured against.
+- [One failover, millisecond by millisecond](burst-timeline.md): what a first write waits for.
+- [Two timers: deal the records while the old belief runs out](two-timers.md): sending values before the TTL has ended.
+- [The work after the expiry](failover-burst.md): dealing, pushing and saving many records at once.
+- [Heirs send their first writes to every survivor](first-writes-to-all.md): taking the burst off the leader's link.
+- [Sharing the burst between a leader and its neighbour](sharing-the-burst.md): two voters send the values.
+- [Spreading the burst](spreading-the-burst.md): an earlier try at sharing that work.
+- [Scattering a lost region's burst](scattering.md): several successors for one region.
+- [Making the chosen successor win](successor-election.md): who stands for leader, and when.
+- [What a record costs a voter in the burst](applying-a-burst.md): processor time for each record.
+- [The burst on cold links](cold-links.md): TCP's slow start in a failover.
+- [The burst on narrow links](narrow-links.md): bytes as the bottleneck.
+- [Making 1% loss cheap](cheap-loss.md): copies with parity, and spare connections.
+- [Why heirs hold no copies](warm-copies.md): the case against sending values in advance.
+- [Who stands by with which cell](standby-planning.md): dividing capacity among cells.
+- [The slowest requests of a failover](slowest-requests.md): stalls of records that do not move.
+- [The pause in a handoff](handoff.md): planned moves to far controllers.
+
+## Overload
+
+- [Credit, not guesses](credit.md): one window for each stream of writes.
+- [Staying up when the machine is full](overload.md): the first collapse, and its remedies.
+- [Breaking the loops that kept a full fleet collapsed](breaking-the-loops.md): lateness must start no work.
+- [A starved node on a full machine](swamped.md): what a node does with no time to spare.
+- [Asking a late node once](asking-once.md): clients that no longer multiply their calls.
+- [Lateness multiplied standbys](standbys-under-lateness.md): a loop in the planning of standbys.
+- [A full link stayed full](full-links.md): collapse by congestion.
+- [One bad site, in each role](slow-sites.md): keeping its trouble from the others.
+- [A modest controller beside a greedy one](standing-queues.md): fairness among writers.
+- [Reads and watches that cost others little](fair-reads.md): fairness among readers.
+- [Impatient writers on a slow link](impatient-writers.md): writes that run out of time in a row.
+- [Living within a machine](living-within-a-machine.md): budgets for memory and disk.
+
+## Cost
+
+- [What a write costs](cpu-per-write.md): the first profiles.
+- [What the calm costs, and what starves](calm-cost.md): mostly what did not help.
+- [Writes on the leader's beat](write-beat.md): fewer wake-ups on a busy machine.
+- [Trying to halve the calm](halving-the-calm.md): where the rest goes, and huge pages.
+- [Fewer packets for a calm write](batching-windows.md): how long to gather writes.
+- [What a node with no replica costs](small-nodes.md): memory and processor time at most sites.
+- [How many threads a node runs](threads.md): one while idle, more in a burst.
+- [A log of our own](raft-log.md): why the log left Pebble.
+- [Checkpoints: the cost of a write, and the length of a step](checkpoints.md): saving state without stalling it.
+- [Why a large home moved and was read slowly](large-home-garbage.md): the cost of 650,000 records in one home.
+- [What timing every operation found](operation-gaps.md): slow paths in each interface.
+
+## Scale
+
+- [How many sites a cell stores](cell-size.md): small cells against large.
+- [Scaling out](scaling-out.md): the first runs across machines.
+- [Permits and the new cells on separate machines](fleets-with-permits.md): the runs of 0.6.0 across machines.
+- [Ten controllers a site, with scattered records](many-controllers.md): a more realistic load.
+- [Ten times the controllers and records](grown-fleet.md): what grows with them.
+
+## Voters and homes
+
+- [Placing voters](placement.md): five voters over three regions.
+- [Where a cell's five voters go](voter-spread.md): the spreads, and a sixth voter.
+- [Choosing voters in a large region](ranking-candidates.md): a planner that is not quadratic.
+- [Repairing groups, and spreading the maps](repair.md): replacing lost voters.
+- [Changing voters without losing the majority](changing-voters.md): splits in the middle of a change.
+- [A cluster's number of voters never changes](fixed-quorum-size.md): why only a restore resizes.
+- [Moving a home](moving-a-home.md): who finishes or undoes a move.
+- [Finding a leader that gives no reset](request-routing.md): routing round silent voters.
+
+## Old disks, restores and recoveries
+
+- [Coming back with a disk that may be old](coming-back.md): marks and recovery elections.
+- [Marks that outlive a power cut](durable-marks.md): restarting without an operator.
+- [A reboot while a region is dark](second-failure.md): regaining slack quickly.
+- [What no recovery protocol can do](impossible-recoveries.md): the arguments behind the promises' assumptions.
+- [Binding disks, maps and messages to a cluster](cluster-identity.md): keeping foreign disks out.
+- [Founding is one act, on named disks](founding-on-named-disks.md): never making a second cluster.
+- [Keeping fences rising across restores and recoveries](fences-across-restores.md): generations and the ledger.
+- [A recovery hears from every other cell, or retires it](retiring-cells.md): never serving a home twice.
+- [The root lists every cell before its first home](listing-cells.md): knowing which cells to ask.
+
+## Clients and features
+
+- [What a client believes, and when](client-leases.md): deadlines, doubt and events.
+- [Applying an operation once, and knowing when it never will](applied-once.md): retries and receipts.
+- [The cell holds the fact](facts-in-the-cell.md): what nodes and libraries no longer imitate.
+- [Whole records, bundles and successors](whole-records.md): creates, requests and upgrades of controllers.
+- [Controllers in other languages: a sidecar](sidecar.md): Python and Java behind the Go client.
+- [One leader](one-leader.md): an election that leaves time to stop.
+- [Stopping a program when `hold` cannot](guarding-programs.md): the guard process.
+- [The feed](feed.md): history on disk, and cursors across homes.
+- [HTTP/JSON from the gRPC services](http-json.md): one schema for both.
+- [Quotas, viewers and the audit trail](quotas.md): sharing a cluster among teams.
+
+## Search
+
+- [Gossip groups against the alternatives](search-designs.md): the designs that were simulated.
+- [Range groups that are real, and cheap](search-groups.md): members for each range of values.
+- [Ages and completeness without wall clocks](search-ages.md): proving that a report is fresh.
+- [The cost of asking for the time](search-time.md): witnesses, timekeepers and near clocks.
+- [Where a site's hosts are listed](search-inventory.md): remembering silent hosts.
+- [What no search can know](search-limits.md): the arguments behind its assumptions.
+- [What search costs](search-cost.md): messages, scans and rationing.
+- [Placing work without collisions](search-placement.md): spreads, totals and reservations.
+
+## Connections and security
+
+- [Connections between nodes](peer-connections.md): having them ready for a failover.
+- [Clients' connections: noticing silence, and bounding requests](api-connections.md): keep-alives and limits.
+- [Identities and revocation](identities.md): certificates and roles.
+- [Spreading the list of revoked certificates](revocations.md): nodes pass the list on.
+- [Keys for datagrams](datagram-keys.md): sealing renewals.
+
+## Operating a fleet
+
+- [Rolling upgrades](rolling-upgrades.md): one format that an operator turns on.
+- [Evacuating a region](evacuation.md): moving each record once.
+- [An image, manifests and a dashboard](containers.md): where Kubernetes' habits are wrong for a node.
+- [Telling operators what happened](failover-history.md): the cells' record of failovers.
+- [Looking at a fleet that is partly dark](waiting-for-the-silent.md): a status that does not wait.
+
+## Testing and reviews
+
+- [What the simulator found](simulator.md): its bugs and blind spots.
+- [Checking millions of operations without a search](history-checker.md): how drills judge a history.
+- [The test network](test-network.md): namespaces with real delay and loss.
+- [Failing disks and wrong clocks under real processes](real-disks-and-clocks.md): faults that the simulator cannot give.
+- [A drill across machines as one command](fleet-drill.md): runs that keep their verdict.
+- [A cluster inside a user's test](test-cluster.md): `kestreltest`.
+- [Auditing partial faults and other clients](audit.md): the independent check.
+- [An audit of copied writes, lossy links, a short TTL and six voters](audit-of-the-burst.md): a model-made check from outside.
+- [A test of permits from outside](test-of-permits.md): a model-made check of liveness.
+- [An operator's check of 0.6.0](operators-check-of-0.6.0.md): a model follows the manual.
+- [A review of the tests that 0.6.0 changed](tests-changed-in-0.6.0.md): a model-made review of replaced tests.
+- [Are the changed tests as strict as before?](review-of-changed-tests-0.6.0.md): another such review.
+- [What the code assumes of its libraries, and what overload showed](library-assumptions.md): raft, Pebble and gRPC.
+- [What the manual leaves out](shorter-manual.md): the mechanisms that were cut from it.
+
+## Comparisons and old figures
+
+- [Giving etcd its best shot](etcd.md): its tuning and recipes.
+- [Why MUSIC's design does not scale to this job](why-not-music.md): the closest prior system.
+- [Past runs](past-runs.md): the figures of 0.3.0 and before.
+- [Figures of 0.4.0 and 0.5.0](earlier-figures.md): those that the manual gave until 0.6.0.
