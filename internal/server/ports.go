@@ -47,7 +47,7 @@ type ports struct{ grpc, http, health net.Listener }
 
 // openPorts binds the client ports, so that a taken one stops the node before it touches its data.
 func (n *Node) openPorts() (err error) {
-	crowd := socket.NewCrowd(budget.ClientConnections(), idleAfter)
+	crowd := inflow.NewCrowd(budget.ClientConnections(), idleAfter)
 	n.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "kestrel_client_connections_dropped_total", Help: "Client connections that were closed because the node had too many.",
 	}, func() float64 { return float64(crowd.Dropped()) }))
@@ -58,7 +58,7 @@ func (n *Node) openPorts() (err error) {
 		return err
 	}
 	if addr := n.Config.Listen.HealthAddr; addr != "" {
-		if n.ports.health, err = n.listen(socket.NewCrowd(probeConnections, idleAfter), addr); err != nil {
+		if n.ports.health, err = n.listen(inflow.NewCrowd(probeConnections, idleAfter), addr); err != nil {
 			return err
 		}
 	}
@@ -90,7 +90,7 @@ func (n *Node) openPorts() (err error) {
 	return nil
 }
 
-func (n *Node) listen(crowd *socket.Crowd, addr string) (net.Listener, error) {
+func (n *Node) listen(crowd *inflow.Crowd, addr string) (net.Listener, error) {
 	listener, err := socket.Listen(addr, clientPatience)
 	if err != nil {
 		return nil, bindError(err)
@@ -165,7 +165,7 @@ func (n *Node) identifyActive(conn net.Conn, state http.ConnState) {
 	if state != http.StateActive {
 		return
 	}
-	socket.Identify(conn, func() (string, bool) {
+	inflow.Identify(conn, func() (string, bool) {
 		caller := auth.Anyone
 		if secured, isTLS := conn.(*tls.Conn); isTLS {
 			caller, _ = n.gate.Identify(secured.ConnectionState())

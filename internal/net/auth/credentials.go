@@ -6,8 +6,6 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-
-	"example.com/kestrel/internal/net/socket"
 )
 
 // callerInfo attaches an identity to a gRPC connection, so that no call pays for finding it.
@@ -31,11 +29,16 @@ func (c identifying) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		conn.Close()
 		return nil, nil, err
 	}
-	socket.Identify(conn, identity.InCrowd)
 	return conn, callerInfo{info, identity}, nil
 }
 
-// InCrowd is what [socket.Identify] asks. Only sessions hold connections.
+// Proved returns the caller that a handshake under [Plain] or [TLS] has found.
+func Proved(handshake credentials.AuthInfo) Identity {
+	info, _ := handshake.(callerInfo)
+	return info.identity
+}
+
+// InCrowd is what a node shares its connections by. Only sessions hold connections.
 func (id Identity) InCrowd() (name string, mayHold bool) { return id.String(), id.Controls() }
 
 func (c identifying) Clone() credentials.TransportCredentials {

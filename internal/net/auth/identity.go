@@ -67,9 +67,7 @@ func From(ctx context.Context) Identity {
 		return id
 	}
 	if caller, ok := peer.FromContext(ctx); ok {
-		if info, ok := caller.AuthInfo.(callerInfo); ok {
-			return info.identity
-		}
+		return Proved(caller.AuthInfo)
 	}
 	return Identity{}
 }

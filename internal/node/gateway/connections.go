@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/net/socket"
+	"example.com/kestrel/internal/node/inflow"
 )
 
 // A client has one connection for its sessions' events and operations, and one for their renewals, for which
@@ -17,7 +17,7 @@ var errNoConnections = failf(kestrelv1.Failure_REFUSED,
 
 // connections keeps a session's connections from being closed for lack of room.
 type connections struct {
-	served, renewed socket.Hold
+	served, renewed inflow.Hold
 	// parting says that the session has left, and no lease depends on this node.
 	parting atomic.Bool
 }
@@ -28,22 +28,22 @@ func (c *connections) open(who caller, urgent bool, request *kestrelv1.OpenSessi
 		c.release()
 		return true
 	}
-	places, need := clientPlaces, socket.CanWait
+	places, need := clientPlaces, inflow.CanWait
 	if request.Guest {
 		places = guestPlaces
 	}
 	if urgent {
-		need = socket.Urgent
+		need = inflow.Urgent
 	}
 	return c.served.Move(who.remote, places, need)
 }
 
 // follow notes where the events go. As in renew, only a client that uses more than its places can find no room, and it is served without a hold.
-func (c *connections) follow(who caller) { c.served.Move(who.remote, clientPlaces, socket.Urgent) }
+func (c *connections) follow(who caller) { c.served.Move(who.remote, clientPlaces, inflow.Urgent) }
 
 func (c *connections) renew(who caller) {
 	if !c.parting.Load() {
-		c.renewed.Move(who.remote, 0, socket.Urgent)
+		c.renewed.Move(who.remote, 0, inflow.Urgent)
 	}
 }
 

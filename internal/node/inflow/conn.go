@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
+
+	"example.com/kestrel/internal/net/auth"
 )
 
 const (
@@ -51,6 +53,7 @@ func (m meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	if err != nil {
 		return nil, nil, err
 	}
+	Identify(secured, auth.Proved(info).InCrowd)
 	return &conn{
 		Conn: secured, share: m.meter.connect(raw.Close), reader: bufio.NewReaderSize(secured, readBytes),
 		toRead: len(http2.ClientPreface), streams: map[uint32]*call{},

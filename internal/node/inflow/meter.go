@@ -1,6 +1,6 @@
-// Package inflow is the door of the API. It checks a caller's role, and charges each call to its identity
-// and connection before the memory is taken: headers, bytes that have arrived, what they decode to, and
-// answers that have not left.
+// Package inflow is the door of the API. A [Crowd] admits connections, and shares them among identities. A [Server]
+// checks a caller's role, and charges each call to its identity and connection before the memory is taken: headers,
+// bytes that have arrived, what they decode to, and answers that have not left.
 //
 // Bytes arrive whether or not anybody wants them, so at their limit whoever holds most yields: its
 // newest requests are refused, and their handlers never run. All else is asked for first. An identity

@@ -1,4 +1,4 @@
-package socket_test
+package inflow_test
 
 import (
 	"fmt"
@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/net/socket"
+	"example.com/kestrel/internal/node/inflow"
 )
 
 // room is a crowd of 256, with 240 seats.
@@ -22,7 +22,7 @@ type room struct {
 func inRoom(t *testing.T, test func(room)) {
 	synctest.Test(t, func(t *testing.T) {
 		port := pipes{arriving: make(chan net.Conn, 1)}
-		test(room{t, port, socket.NewCrowd(256, time.Second).Listener(port)})
+		test(room{t, port, inflow.NewCrowd(256, time.Second).Listener(port)})
 	})
 }
 
@@ -31,20 +31,20 @@ func (r room) dial(identity string, mayHold bool) net.Conn {
 	r.port.arriving <- far
 	conn, err := r.listener.Accept()
 	require.NoError(r.t, err)
-	socket.Identify(conn, func() (string, bool) { return identity, mayHold })
+	inflow.Identify(conn, func() (string, bool) { return identity, mayHold })
 	return conn
 }
 
 // clients holds two connections for each, until there is no room.
-func (r room) clients(identity string, need socket.Need) (conns []net.Conn) {
+func (r room) clients(identity string, need inflow.Need) (conns []net.Conn) {
 	for {
 		data, control := r.dial(identity, true), r.dial(identity, true)
-		if !new(socket.Hold).Move(data.RemoteAddr(), 2, need) {
+		if !new(inflow.Hold).Move(data.RemoteAddr(), 2, need) {
 			data.Close()
 			control.Close()
 			return conns
 		}
-		require.True(r.t, new(socket.Hold).Move(control.RemoteAddr(), 0, socket.Urgent))
+		require.True(r.t, new(inflow.Hold).Move(control.RemoteAddr(), 0, inflow.Urgent))
 		conns = append(conns, data, control)
 	}
 }
@@ -61,7 +61,7 @@ func countOpen(conns ...net.Conn) (count int) {
 
 func TestHeldConnectionsNeverMakeWay(t *testing.T) {
 	inRoom(t, func(r room) {
-		held := r.clients("controller", socket.Urgent)
+		held := r.clients("controller", inflow.Urgent)
 		time.Sleep(time.Minute)
 		for i := range 500 {
 			r.dial(fmt.Sprint("agent", i), false)
@@ -79,11 +79,11 @@ func TestUrgentHoldsFindRoomAmongBusyConnections(t *testing.T) {
 			agents = append(agents, r.dial(fmt.Sprint("agent", i), false))
 		}
 		require.Equal(r.t, 240, countOpen(agents...))
-		resident := r.clients("controller", socket.CanWait)
+		resident := r.clients("controller", inflow.CanWait)
 		require.Len(r.t, resident, 128)
-		require.True(r.t, new(socket.Hold).Move(resident[0].RemoteAddr(), 2, socket.CanWait), "a connection that is held needs no more room")
-		require.NotEmpty(r.t, r.clients("another", socket.CanWait), "one identity has taken all")
-		moved := r.clients("controller", socket.Urgent)
+		require.True(r.t, new(inflow.Hold).Move(resident[0].RemoteAddr(), 2, inflow.CanWait), "a connection that is held needs no more room")
+		require.NotEmpty(r.t, r.clients("another", inflow.CanWait), "one identity has taken all")
+		moved := r.clients("controller", inflow.Urgent)
 		require.GreaterOrEqual(r.t, len(moved), len(resident)*2/3)
 		require.Equal(r.t, len(resident)+len(moved), countOpen(append(resident, moved...)...))
 	})
@@ -91,17 +91,17 @@ func TestUrgentHoldsFindRoomAmongBusyConnections(t *testing.T) {
 
 func TestAHoldGivesItsRoomBack(t *testing.T) {
 	inRoom(t, func(r room) {
-		var hold socket.Hold
+		var hold inflow.Hold
 		first := r.dial("controller", true)
-		require.True(r.t, hold.Move(first.RemoteAddr(), 2, socket.CanWait))
-		others := r.clients("controller", socket.CanWait)
-		require.True(r.t, hold.Move(r.dial("controller", true).RemoteAddr(), 2, socket.CanWait))
-		require.Empty(r.t, r.clients("controller", socket.CanWait))
+		require.True(r.t, hold.Move(first.RemoteAddr(), 2, inflow.CanWait))
+		others := r.clients("controller", inflow.CanWait)
+		require.True(r.t, hold.Move(r.dial("controller", true).RemoteAddr(), 2, inflow.CanWait))
+		require.Empty(r.t, r.clients("controller", inflow.CanWait))
 		hold.End()
-		hold.Move(first.RemoteAddr(), 2, socket.Urgent)
+		hold.Move(first.RemoteAddr(), 2, inflow.Urgent)
 		others[0].Close()
 		others[1].Close()
-		require.Len(r.t, r.clients("controller", socket.CanWait), 4)
+		require.Len(r.t, r.clients("controller", inflow.CanWait), 4)
 	})
 }
 
@@ -156,7 +156,7 @@ func TestAStrangerWaitsForThoseBeforeIt(t *testing.T) {
 			lobby = append(lobby, conn)
 		}
 		last := arrive()
-		time.AfterFunc(50*time.Millisecond, func() { socket.Identify(lobby[0], func() (string, bool) { return "surplus", false }) })
+		time.AfterFunc(50*time.Millisecond, func() { inflow.Identify(lobby[0], func() (string, bool) { return "surplus", false }) })
 		_, err := r.listener.Accept()
 		require.NoError(r.t, err)
 		require.Equal(r.t, 1, countOpen(last))

@@ -1,4 +1,4 @@
-package socket
+package inflow
 
 import (
 	"net"
@@ -9,8 +9,8 @@ const (
 	// Holds that can wait may fill newSevenths of the seats. Four clients' eight connections then leave six: four for the
 	// guests of a neighbour that hangs, which may all come here, and two more for the half of those that stay.
 	newSevenths = 4
-	// An identity may hold greed times the room that it leaves.
-	greed = 16
+	// An identity may hold holdGreed times the room that it leaves.
+	holdGreed = 16
 )
 
 // Need says how much of a crowd a [Hold] may use.
@@ -104,7 +104,7 @@ func (c *Crowd) move(h *Hold, to *member, places int, need Need) (loser *member,
 	}
 	c.countHold(h.member, h.places, -1)
 	c.countHold(to, places, 1)
-	if own := c.held[to.identity].places(); own > before && own > greed*(room-c.allHeld.places()) || c.allHeld.connections > c.seats() {
+	if own := c.held[to.identity].places(); own > before && own > holdGreed*(room-c.allHeld.places()) || c.allHeld.connections > c.seats() {
 		c.countHold(to, places, -1)
 		c.countHold(h.member, h.places, 1)
 		return nil, false

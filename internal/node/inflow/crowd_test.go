@@ -1,4 +1,4 @@
-package socket_test
+package inflow_test
 
 import (
 	"io"
@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/net/socket"
+	"example.com/kestrel/internal/node/inflow"
 )
 
 type pipes struct {
@@ -26,7 +26,7 @@ func (p pipes) Accept() (net.Conn, error) {
 
 func TestACrowdDropsTheIdlestOrElseTheNewcomer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		crowd, port := socket.NewCrowd(2, time.Second), pipes{arriving: make(chan net.Conn)}
+		crowd, port := inflow.NewCrowd(2, time.Second), pipes{arriving: make(chan net.Conn)}
 		defer close(port.arriving)
 		go func() {
 			for listener := crowd.Listener(port); ; {
@@ -62,7 +62,7 @@ func TestACrowdDropsTheIdlestOrElseTheNewcomer(t *testing.T) {
 func TestACrowdIsSharedAmongIdentities(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, named = 32, 30
-		crowd, port := socket.NewCrowd(limit, time.Second), pipes{arriving: make(chan net.Conn, 1)}
+		crowd, port := inflow.NewCrowd(limit, time.Second), pipes{arriving: make(chan net.Conn, 1)}
 		listener := crowd.Listener(port)
 		conns := map[string][]net.Conn{}
 		dial := func(identity string, count int) {
@@ -71,7 +71,7 @@ func TestACrowdIsSharedAmongIdentities(t *testing.T) {
 				port.arriving <- far
 				conn, err := listener.Accept()
 				require.NoError(t, err)
-				socket.Identify(conn, func() (string, bool) { return identity, false })
+				inflow.Identify(conn, func() (string, bool) { return identity, false })
 				conns[identity] = append(conns[identity], near)
 			}
 		}
@@ -97,7 +97,7 @@ func TestACrowdIsSharedAmongIdentities(t *testing.T) {
 }
 
 func TestFewStrangersMaySendMuch(t *testing.T) {
-	crowd, port := socket.NewCrowd(32, time.Second), pipes{arriving: make(chan net.Conn, 1)}
+	crowd, port := inflow.NewCrowd(32, time.Second), pipes{arriving: make(chan net.Conn, 1)}
 	sendMuch := func(identity string) (net.Conn, error) {
 		near, far := net.Pipe()
 		t.Cleanup(func() { near.Close() })
@@ -106,7 +106,7 @@ func TestFewStrangersMaySendMuch(t *testing.T) {
 		conn, err := crowd.Listener(port).Accept()
 		require.NoError(t, err)
 		if identity != "" {
-			socket.Identify(conn, func() (string, bool) { return identity, false })
+			inflow.Identify(conn, func() (string, bool) { return identity, false })
 		}
 		_, err = io.CopyN(io.Discard, conn, 200<<10)
 		return conn, err
