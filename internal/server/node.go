@@ -22,9 +22,9 @@ import (
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
-	"example.com/kestrel/internal/node/gateway"
 	"example.com/kestrel/internal/node/host"
 	"example.com/kestrel/internal/node/jsonapi"
+	"example.com/kestrel/internal/node/reads"
 	"example.com/kestrel/internal/node/trail"
 )
 
@@ -84,7 +84,7 @@ type Node struct {
 	trail      *trail.Trail
 	audited    *trail.Registrar
 	ports      ports
-	codec      gateway.Codec
+	codec      reads.Codec
 	checks     []readinessCheck
 	genesis    *steward.Genesis
 	origin     origin

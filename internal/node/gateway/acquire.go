@@ -7,13 +7,14 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
 // errUndated is for an acquire that fell foul of the date which its node gave it. A caller that sends no dates need not know
 // of ask_again either, and would give up on a refusal.
-var errUndated = failf(kestrelv1.Failure_UNKNOWN, "the request has no renewal to tell it from those that its session has cancelled; cancel it, and ask again")
+var errUndated = failure.New(kestrelv1.Failure_UNKNOWN, "the request has no renewal to tell it from those that its session has cancelled; cancel it, and ask again")
 
 func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish finisher) (*route.Operation, error) {
 	home, err := who.home(request.GetKey())
@@ -47,7 +48,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	}
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
-		if err = resultError(result, err, request.Key); err == nil {
+		if err = failure.OfResult(result, err, request.Key); err == nil {
 			err = checkRoomForValue(who.share, result.Grant.GetValue())
 		} else if request.Renewal == 0 && created == nil && result.GetCode() == wire.Code_CANCELLED && result.AskAgain {
 			err = errUndated
@@ -61,7 +62,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 			if result.Grant != nil && request.RequestId == 0 && body.Opening == s.opening.Load() {
 				s.answers = append(s.answers, answer{&wire.Answered{Key: request.Key, Acquire: requestID ^ who.mask}, time.Now()})
 			}
-		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
+		} else if request.RequestId == 0 && failure.Of(err).Detail.Reason == kestrelv1.Failure_UNKNOWN {
 			// This caller could not cancel the request itself. One that chose the ID must, because it
 			// may have had the grant as an event and believe in the lease.
 			cancel := cancellation(who, request.Key, requestID, date)
@@ -85,21 +86,21 @@ func checkAcquire(request *kestrelv1.AcquireRequest) error {
 	switch {
 	case (request.Queue || several) && request.RequestId == 0:
 		// Its grant can come as an event, after which the node may no longer cancel it.
-		return invalidf("an acquire that may queue, or that creates several records, needs a request ID")
+		return failure.Invalid("an acquire that may queue, or that creates several records, needs a request ID")
 	case request.Create != nil && (request.Queue || request.IfExists || request.Recall):
-		return invalidf("an acquire that creates a record cannot also queue for, recall or require one")
+		return failure.Invalid("an acquire that creates a record cannot also queue for, recall or require one")
 	case request.KeepFence != 0 && (request.Create != nil || request.Queue || request.Bundle != ""):
-		return invalidf("an acquire that keeps a lease cannot also create, queue for or label the record")
+		return failure.Invalid("an acquire that keeps a lease cannot also create, queue for or label the record")
 	case request.RecallFor != 0 && (request.Create != nil || request.Queue || request.Bundle != "" || request.KeepFence != 0):
-		return invalidf("an acquire that recalls for another cannot also create, queue for, label or keep the record")
+		return failure.Invalid("an acquire that recalls for another cannot also create, queue for, label or keep the record")
 	case request.SharesLease && !request.Recall:
-		return invalidf("only a recall can share the lease of another acquire")
+		return failure.Invalid("only a recall can share the lease of another acquire")
 	case several && request.Bundle == "":
-		return invalidf("records that are created together need a bundle")
+		return failure.Invalid("records that are created together need a bundle")
 	case request.Recall && (!request.Queue || request.Bundle != ""):
-		return invalidf("a recall waits in the queue, and takes the record with the bundle that it has")
+		return failure.Invalid("a recall waits in the queue, and takes the record with the bundle that it has")
 	}
-	return checkInput(limits.Name("bundle", request.Bundle))
+	return failure.OfInput(limits.Name("bundle", request.Bundle))
 }
 
 // creation lists the records that an acquire is to create, which are held to the limits of a batch.
@@ -130,7 +131,7 @@ func (g *Server) cancel(who caller, request *kestrelv1.CancelRequest, finish fin
 		return nil, err
 	}
 	if who.session == 0 || request.RequestId == 0 {
-		return nil, invalidf("a cancel needs the acquire's session and request ID")
+		return nil, failure.Invalid("a cancel needs the acquire's session and request ID")
 	}
 	body := cancellation(who, request.Key, request.RequestId, request.Renewal)
 	if s, err := g.session(who); err == nil {

@@ -9,9 +9,11 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
@@ -55,7 +57,7 @@ type writeShare struct {
 	// turn is held by the stream that is first in line, and waiting counts the line.
 	turn    chan struct{}
 	waiting atomic.Int32
-	freed   signal
+	freed   sleep.Signal
 	// blockedAt is when a stream began to wait, unless an operation has succeeded since.
 	blockedAt atomic.Pointer[time.Time]
 }
@@ -67,7 +69,7 @@ func (r *room) join(owner string) *writeShare {
 	defer r.mu.Unlock()
 	s := r.shares[owner]
 	if s == nil {
-		s = &writeShare{owner: owner, turn: make(chan struct{}, 1), freed: newSignal()}
+		s = &writeShare{owner: owner, turn: make(chan struct{}, 1), freed: sleep.NewSignal()}
 		r.shares[owner] = s
 	}
 	s.streams++
@@ -159,7 +161,7 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 func checkRoomForValue(share *inflow.Share, value []byte) error {
 	if extra := len(value) - valueCost; extra > 0 {
 		if !share.Take(extra) {
-			return failf(kestrelv1.Failure_UNKNOWN, "the connection has too many large values waiting to be sent; cancel the request and make a new one")
+			return failure.New(kestrelv1.Failure_UNKNOWN, "the connection has too many large values waiting to be sent; cancel the request and make a new one")
 		}
 		share.Give(extra)
 	}
@@ -246,7 +248,7 @@ func (p *pipeline) settle(results []chargedResult) {
 		a.spent, p.unfinished = a.spent-result.bytes, p.unfinished-1
 		if result.pooled {
 			p.server.room.Give(a.owner, int64(result.bytes))
-			a.freed.notify()
+			a.freed.Notify()
 		} else {
 			p.free -= result.bytes
 			p.share.Give(result.bytes)
@@ -256,5 +258,5 @@ func (p *pipeline) settle(results []chargedResult) {
 			a.blockedAt.Store(nil)
 		}
 	}
-	p.freed.notify()
+	p.freed.Notify()
 }

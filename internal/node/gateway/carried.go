@@ -5,6 +5,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/failure"
 )
 
 // A client's cursors are only its word, until their cells confirm them.
@@ -32,7 +33,7 @@ func (g *Server) checkUnverified(who caller, cursors int) error {
 		}
 	}
 	if cursors > maxUnverified {
-		return failf(kestrelv1.Failure_REFUSED, "this identity's sessions have over %d cursors that no cell has confirmed", maxUnverified)
+		return failure.New(kestrelv1.Failure_REFUSED, "this identity's sessions have over %d cursors that no cell has confirmed", maxUnverified)
 	}
 	return nil
 }

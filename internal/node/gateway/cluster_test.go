@@ -25,6 +25,7 @@ import (
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/gateway"
 	"example.com/kestrel/internal/node/host"
+	"example.com/kestrel/internal/node/reads"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -44,7 +45,7 @@ type testNode struct {
 	*gateway.Server
 	caller  *route.Caller
 	network transport.Network
-	codec   gateway.Codec
+	codec   reads.Codec
 	addr    string
 	stop    func()
 }

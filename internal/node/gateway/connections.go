@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/node/inflow"
 )
 
@@ -12,7 +13,7 @@ import (
 // the first reserves a place. A guest has only the second.
 const clientPlaces, guestPlaces = 2, 1
 
-var errNoConnections = failf(kestrelv1.Failure_REFUSED,
+var errNoConnections = failure.New(kestrelv1.Failure_REFUSED,
 	"sessions have this identity's share of the node's connections; let them share clients, or give the node more memory or descriptors")
 
 // connections keeps a session's connections from being closed for lack of room.

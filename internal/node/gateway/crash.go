@@ -22,7 +22,7 @@ func localPresence(name presence.Name) presence.Name {
 
 // watchForCrash ends a session whose stream of renewals has broken, if its process proves to have ended. The break
 // only says when to look: a proxy may have made it. After a TTL there is nothing left to gain.
-func (s *session) watchForCrash(broken signal) {
+func (s *session) watchForCrash(broken sleep.Signal) {
 	ctx, cancel := context.WithTimeout(s.server.leaving, time.Duration(s.controller.TtlMs)*time.Millisecond)
 	defer cancel()
 	for pause := firstLookPause; ; pause = min(2*pause, longestLookPause) {
@@ -39,7 +39,7 @@ func (s *session) watchForCrash(broken signal) {
 }
 
 // presenceUnlessBack is nil once the session has closed, or has a newer stream.
-func (s *session) presenceUnlessBack(broken signal) presence.Name {
+func (s *session) presenceUnlessBack(broken sleep.Signal) presence.Name {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || s.keepAlive != broken {

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 	if err != nil {
 		return err
 	}
-	wake := newSignal()
+	wake := sleep.NewSignal()
 	s.mu.Lock()
 	if s.guest.Load() {
 		// A guest's opening that the client had given up came after the real one. The client opens again.
@@ -83,8 +84,8 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 }
 
 // replaceEvents ends the current Events stream and starts reading for the next one, if any.
-func (s *session) replaceEvents(next signal) {
-	s.events.notify()
+func (s *session) replaceEvents(next sleep.Signal) {
+	s.events.Notify()
 	s.events = next
 	for _, l := range s.links {
 		s.stopReading(l)
@@ -94,7 +95,7 @@ func (s *session) replaceEvents(next signal) {
 
 // nextPage hands over the next events to send, or nil. From here on they count as delivered: if
 // the stream then breaks, the client says how far it got.
-func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
+func (s *session) nextPage(stream sleep.Signal) (*kestrelv1.EventsResponse, error) {
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed || s.events != stream {
@@ -200,7 +201,7 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 		}
 		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })
 		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving})
-		s.events.notify()
+		s.events.Notify()
 	}
 }
 

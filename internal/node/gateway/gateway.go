@@ -1,5 +1,6 @@
 // Package gateway serves the public ownership API: it turns a controller's calls into operations
-// on cells, renews its session with them, and pushes it their grants.
+// on cells, renews its session with them, and pushes it their grants. It leaves calls that need no
+// session to package reads, and the planning of pools to package standbys.
 //
 // Nothing here is saved or replicated. The cells decide every grant and write, and the client
 // keeps its own deadlines, so a node that dies or lags can delay a controller but not mislead it.
@@ -11,7 +12,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -26,6 +26,8 @@ import (
 	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/reads"
+	"example.com/kestrel/internal/node/standbys"
 	"example.com/kestrel/internal/node/trail"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/sleep"
@@ -34,7 +36,7 @@ import (
 
 const (
 	// upkeepPeriod is how often a node with sessions reports to its surveyor and tidies up.
-	upkeepPeriod = time.Second
+	upkeepPeriod = standbys.Tick
 	// leavePoll is how often a stopping node looks whether its clients have left.
 	leavePoll = 20 * time.Millisecond
 )
@@ -65,7 +67,7 @@ type Config struct {
 	// Trail, if set, hears what operators do to records.
 	Trail *trail.Trail
 	// Codec is the one that the gRPC server uses.
-	Codec *Codec
+	Codec *reads.Codec
 	// Incarnation, if set, tells the cluster from any that it replaces. It never changes once it is known.
 	Incarnation func() (mark uint32, known bool)
 	// RootHomes, if set, returns the homes of the root's map, to which a new one is appended.
@@ -79,29 +81,24 @@ type Server struct {
 	kestrelv1.UnimplementedOwnershipServer
 	config   Config
 	metrics  *metrics
-	surveyor *surveyor
-	reporter reporter
+	surveyor *standbys.Surveyor
+	reporter *standbys.Reporter
+	reads    *reads.Server
 	// named is the neighbours as of the last upkeep. Each change makes a new slice.
 	named atomic.Pointer[[]string]
 	// leaving ends when the node starts to stop.
 	leaving context.Context
 	leave   context.CancelFunc
 	// busy counts the operations and renewal streams that a stopping node waits for.
-	busy atomic.Int64
-	// reads is the memory of gets and lists, and watches that of watches and their taps.
-	reads     shares
-	watches   *watches
-	keepers   keepers
-	distances distances
-	company   company
-	scouts    scouts
-	room      *room
+	busy   atomic.Int64
+	scouts scouts
+	room   *room
 	// seats shares maxSessions among identities.
 	seats *budget.Pool
 	// presented shares maxPresented, and pursuits maxPursuits.
 	presented, pursuits *budget.Pool
 	// changed tells Run that the sessions or their cells have changed.
-	changed signal
+	changed sleep.Signal
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
@@ -112,20 +109,20 @@ type Server struct {
 func New(config Config) *Server {
 	g := &Server{
 		config:      config,
-		reads:       newShares(cmp.Or(config.ReadBytes, budget.Bytes(budget.Reads))),
-		watches:     newWatches(cmp.Or(config.WatchBytes, budget.Bytes(budget.Watches))),
 		seats:       budget.NewPool(maxSessions),
 		presented:   budget.NewPool(maxPresented),
 		pursuits:    budget.NewPool(maxPursuits),
-		changed:     newSignal(),
+		changed:     sleep.NewSignal(),
 		sessions:    map[uint64]*session{},
 		invitations: map[uint64]chan *wire.InvitationAnswer{},
 	}
 	g.room = newRoom(budget.Bytes(budget.ClientWrites))
 	g.leaving, g.leave = context.WithCancel(context.Background())
 	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
-	g.surveyor = newSurveyor(config)
-	config.Network.Handle(transport.KindHistoryReply, g.keepers.receive)
+	g.reads = g.newReads()
+	node := standbys.Config{Site: config.Site, Network: config.Network, Topology: config.Topology, Caller: config.Caller}
+	g.surveyor = standbys.NewSurveyor(node)
+	g.reporter = standbys.NewReporter(node)
 	config.Network.Handle(transport.KindStandby, g.handleMessage)
 	return g
 }
@@ -133,7 +130,7 @@ func New(config Config) *Server {
 // Run does the server's background work until ctx ends. Without sessions it sets no timer.
 func (g *Server) Run(ctx context.Context) error {
 	var surveying sync.WaitGroup
-	surveying.Go(func() { g.surveyor.run(ctx) })
+	surveying.Go(func() { g.surveyor.Run(ctx) })
 	defer surveying.Wait()
 	var kept []string
 	var sponsors firstSponsors
@@ -198,22 +195,6 @@ func (g *Server) handleMessage(from string, payload []byte) {
 	case message.FromSurveyor:
 		g.planned(from, message.Plans)
 	case g.leaving.Err() == nil:
-		g.surveyor.enrol(from, message.Members)
-	}
-}
-
-func sendMessage(network transport.Network, to string, message *wire.StandbyMessage) {
-	network.Send(to, transport.LaneRequest, transport.KindStandby, wire.Encode(message))
-}
-
-// signal wakes one goroutine, and remembers one wake-up that nobody was waiting for.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
+		g.surveyor.Enrol(from, message.Members)
 	}
 }

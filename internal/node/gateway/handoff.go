@@ -10,6 +10,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -30,13 +32,13 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		return nil, err
 	}
 	if request.To != "" && request.ToPool {
-		return nil, invalidf("a record goes to a controller or to its pool, not both")
+		return nil, failure.Invalid("a record goes to a controller or to its pool, not both")
 	}
 	if (request.Unseen || request.Declined) && !request.ToPool {
-		return nil, invalidf("only a release to the pool can be of unseen or declined leases")
+		return nil, failure.Invalid("only a release to the pool can be of unseen or declined leases")
 	}
 	if count := len(request.BundleFences); count > limits.BundleRecords || count > 0 && (who.session == 0 || request.To == "" && !request.ToPool) {
-		return nil, invalidf("the owner's session gives up at most %d records of a bundle, to a controller or to their pool", limits.BundleRecords)
+		return nil, failure.Invalid("the owner's session gives up at most %d records of a bundle, to a controller or to their pool", limits.BundleRecords)
 	}
 	attempt := func(salt uint64) *route.Operation {
 		body := &wire.Operation{}
@@ -88,9 +90,9 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 func checkSuccessor(to string) error {
 	name, site, placed := strings.Cut(to, "@")
 	if placed && (name == "" || site == "") {
-		return invalidf("%q is not of the form name or name@site", to)
+		return failure.Invalid("%q is not of the form name or name@site", to)
 	}
-	return checkInput(limits.Name("controller name", name), limits.Name("site", site))
+	return failure.OfInput(limits.Name("controller name", name), limits.Name("site", site))
 }
 
 // PrepareHandoff implements kestrelv1.OwnershipServer.
@@ -98,15 +100,15 @@ func (g *Server) PrepareHandoff(ctx context.Context, request *kestrelv1.PrepareH
 	who := newCaller(ctx, "")
 	home, err := who.home(request.Key)
 	if err = cmp.Or(who.MayControl(), err, checkSuccessor(request.To)); err != nil {
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	}
 	if request.To == "" {
-		return nil, invalidf("a handoff needs a controller's name")
+		return nil, failure.Invalid("a handoff needs a controller's name")
 	}
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	if deadline, _ := ctx.Deadline(); g.invite(request.To, home, request.Key, deadline, time.Time{}) == nil {
-		return nil, failf(kestrelv1.Failure_REFUSED, "no running controller named %q has reached the cell of %q", request.To, request.Key)
+		return nil, failure.New(kestrelv1.Failure_REFUSED, "no running controller named %q has reached the cell of %q", request.To, request.Key)
 	}
 	return &kestrelv1.PrepareHandoffResponse{}, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -24,7 +25,7 @@ type incarnation uint32
 const incarnationShift = 32
 
 func (g *Server) incarnation(ctx context.Context) (incarnation, error) {
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	for g.config.Incarnation != nil {
 		if mark, known := g.config.Incarnation(); known {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/standbys"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -69,9 +70,9 @@ func (g *Server) inviteEarly(controller, home, key string) *invitation {
 	}
 	i.lateAt = time.Now().Add(g.roundTripTo(site) + earlySlack)
 	if door := g.config.Caller.Door(site); door != "" {
-		sendMessage(g.config.Network, door, &wire.StandbyMessage{Invitation: i.Invitation, To: site})
+		standbys.Send(g.config.Network, door, &wire.StandbyMessage{Invitation: i.Invitation, To: site})
 	} else {
-		sendMessage(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
+		standbys.Send(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
 	}
 	return i
 }
@@ -126,7 +127,7 @@ func (g *Server) invite(controller, home, key string, deadline, stoppedAt time.T
 	defer i.close()
 	for range invitationTries {
 		for _, site := range sites {
-			sendMessage(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
+			standbys.Send(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
 		}
 		late := time.After(min(patience/invitationTries, time.Until(deadline)/2))
 		for declined, waiting := 0, true; waiting; {
@@ -165,7 +166,7 @@ func (g *Server) invitationAnswered(answer *wire.InvitationAnswer) {
 // passOn is a door's part. It carries nothing but invitations and their answers.
 func (g *Server) passOn(from string, message *wire.StandbyMessage) {
 	if message.Invitation != nil || message.InvitationAnswer != nil {
-		sendMessage(g.config.Network, message.To, &wire.StandbyMessage{Invitation: message.Invitation, InvitationAnswer: message.InvitationAnswer, Origin: from})
+		standbys.Send(g.config.Network, message.To, &wire.StandbyMessage{Invitation: message.Invitation, InvitationAnswer: message.InvitationAnswer, Origin: from})
 	}
 }
 
@@ -174,7 +175,7 @@ func (g *Server) passOn(from string, message *wire.StandbyMessage) {
 func (g *Server) invited(from, origin string, invitation *wire.Invitation) {
 	answer := func(answer *wire.InvitationAnswer) {
 		answer.Id = invitation.Id
-		sendMessage(g.config.Network, from, &wire.StandbyMessage{InvitationAnswer: answer, To: origin})
+		standbys.Send(g.config.Network, from, &wire.StandbyMessage{InvitationAnswer: answer, To: origin})
 	}
 	if invitation.Leaver.GetController() != nil {
 		go g.offerSuccessor(invitation, answer)

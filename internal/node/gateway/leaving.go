@@ -9,6 +9,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -40,14 +42,14 @@ func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessi
 		return nil, err
 	}
 	if err := g.closeSession(ctx, s, request.Crashed); err != nil {
-		return nil, failf(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
+		return nil, failure.New(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
 	}
 	return &kestrelv1.CloseSessionResponse{}, nil
 }
 
 // closeSession ends a session in all its cells. One that has crashed has no successor, as if it had expired.
 func (g *Server) closeSession(ctx context.Context, s *session, crashed bool) (err error) {
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	successorIn := func(cells []group.ID) (successor uint64) {
 		if !crashed {
@@ -59,7 +61,7 @@ func (g *Server) closeSession(ctx context.Context, s *session, crashed bool) (er
 	successor := successorIn(s.holdings().cells())
 	held := s.holdings()
 	g.forget(s)
-	g.changed.notify()
+	g.changed.Notify()
 	for {
 		left, detachErr := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
 			op, at := s.who.operation(), held.cursors[cell]
@@ -83,7 +85,7 @@ func (g *Server) followHomes(ctx context.Context, s *session, homes []string) (f
 		body, done := s.who.operation(), make(chan error, 1)
 		body.Kind = &wire.Operation_Attach{Attach: &wire.Attach{Controller: s.certified.Load(), Home: home}}
 		g.config.Caller.Submit(&route.Operation{Body: body, Home: home, Deadline: deadline, Done: func(cell group.ID, result *wire.Result, err error) {
-			if err = resultError(result, err, home); err == nil && found.cursors[cell] == nil {
+			if err = failure.OfResult(result, err, home); err == nil && found.cursors[cell] == nil {
 				found.cursors[cell] = s.cursor(cell, result.Attachment, result.Newest)
 			}
 			done <- err

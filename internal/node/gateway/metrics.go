@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/node/failure"
 )
 
 type metrics struct {
@@ -66,7 +67,7 @@ func (m *metrics) observe(kind string, started time.Time, err error) {
 	}
 	outcome := "ok"
 	if err != nil {
-		failed := asFailure(err).detail
+		failed := failure.Of(err).Detail
 		outcome = strings.ToLower(failed.Reason.String())
 		if failed.OverQuota {
 			outcome = "over_quota"

@@ -88,7 +88,7 @@ func (s *session) pursue(home string, m *move) {
 				m.waiting = append(m.waiting, acquire^s.who.mask)
 			}
 			s.expect(l, result.Newest)
-			s.events.notify()
+			s.events.Notify()
 		}
 	})
 }

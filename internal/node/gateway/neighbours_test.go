@@ -5,13 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/net/route/routetest"
 )
+
+func configOf(t testing.TB, fleet *topology.Topology, site string) Config {
+	caller, network := routetest.Alone(t, fleet, site)
+	return Config{Site: site, Network: network, Caller: caller, Topology: func() *topology.Topology { return fleet }}
+}
 
 func TestACrowdedNodesSessionsShareItsRegionsStandIns(t *testing.T) {
 	const sessions = 6 * sessionsTogether
 	for sites, standIns := range map[int]int{1: 1, 2: 1, 3: 2, 20: maxStandIns} {
-		g, firsts := &Server{config: newSurveyConfig(t, topologytest.Reference(3, sites), "r1-s0")}, map[string]int{}
+		g, firsts := &Server{config: configOf(t, topologytest.Reference(3, sites), "r1-s0")}, map[string]int{}
 		all := (&session{server: g}).alternatives()
 		for company := range sessions {
 			addresses := (&session{server: g, company: company}).alternatives()
@@ -27,7 +34,7 @@ func TestACrowdedNodesSessionsShareItsRegionsStandIns(t *testing.T) {
 func TestAStoppingRegionSpreadsItsSessionsOverTheOthers(t *testing.T) {
 	fleet, named := topologytest.Reference(3, 10), map[string]int{}
 	for _, site := range fleet.Regions[1].SiteNames() {
-		s := &session{server: &Server{config: newSurveyConfig(t, fleet, site)}}
+		s := &session{server: &Server{config: configOf(t, fleet, site)}}
 		require.Equal(t, s.alternatives(), s.refuges()[:maxStandIns])
 		for _, address := range s.refuges()[maxStandIns:] {
 			named[address]++

@@ -137,7 +137,7 @@ func (s *session) adjusted(l *link, succeeded bool) {
 	}
 	s.adjustOffers(now)
 	if s.standbyStatus() != s.standing {
-		s.keepAlive.notify()
+		s.keepAlive.Notify()
 	}
 }
 

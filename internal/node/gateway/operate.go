@@ -10,8 +10,10 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/buffers"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
@@ -30,7 +32,7 @@ type chargedResult struct {
 type pipeline struct {
 	server       *Server
 	share        *inflow.Share
-	ready, freed signal
+	ready, freed sleep.Signal
 	// accounts and independent belong to the goroutine that receives.
 	accounts    map[group.ID]*account
 	independent bool
@@ -48,7 +50,7 @@ type pipeline struct {
 
 // Operate implements kestrelv1.OwnershipServer.
 func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
-	p := &pipeline{server: g, share: inflow.ShareOf(stream.Context()), ready: newSignal(), freed: newSignal(), accounts: map[group.ID]*account{}}
+	p := &pipeline{server: g, share: inflow.ShareOf(stream.Context()), ready: sleep.NewSignal(), freed: sleep.NewSignal(), accounts: map[group.ID]*account{}}
 	go func() {
 		err := endOfInput(g.receive(stream, p))
 		for _, a := range p.accounts {
@@ -57,7 +59,7 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.ended = &err
-		p.ready.notify()
+		p.ready.Notify()
 	}()
 	defer func() {
 		p.mu.Lock()
@@ -128,14 +130,14 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		}
 		p.independent = p.independent || request.IndependentWrites
 		now := time.Now()
-		g.company.call(who.connection, now)
+		g.reads.NoteCall(who.connection, now)
 		for _, op := range request.Operations {
 			held, err := p.reserve(stream.Context(), who, op, flush)
 			if err != nil {
 				flush()
 				return err
 			}
-			deadline := answerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
+			deadline := inflow.AnswerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
 			if routed := g.begin(who, op, deadline, p, held); routed != nil {
 				batch = append(batch, routed)
 			}
@@ -148,8 +150,8 @@ func (p *pipeline) finish(result *kestrelv1.OperationResult, held charge) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if extra := len(result.Record.GetValue()) - valueCost; extra > 0 && (p.unsentValues > maxUnsentValueBytes || !p.share.Take(extra)) {
-		refusal := failf(kestrelv1.Failure_REFUSED, "the stream has too many large values waiting to be sent")
-		result = &kestrelv1.OperationResult{Tag: result.Tag, Failure: refusal.detail}
+		refusal := failure.New(kestrelv1.Failure_REFUSED, "the stream has too many large values waiting to be sent")
+		result = &kestrelv1.OperationResult{Tag: result.Tag, Failure: refusal.Detail}
 	} else if extra > 0 {
 		p.unsentValues, held.extra = p.unsentValues+extra, extra
 	} else {
@@ -161,7 +163,7 @@ func (p *pipeline) finish(result *kestrelv1.OperationResult, held charge) {
 		return
 	}
 	p.results = append(p.results, chargedResult{result, held})
-	p.ready.notify()
+	p.ready.Notify()
 }
 
 func (p *pipeline) succession() succession {

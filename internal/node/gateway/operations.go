@@ -8,6 +8,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -36,7 +38,7 @@ type task struct {
 
 func (t *task) finish(result *kestrelv1.OperationResult, err error) {
 	if err != nil {
-		result = &kestrelv1.OperationResult{Failure: t.outcome(asFailure(err)).detail, Credit: result.GetCredit()}
+		result = &kestrelv1.OperationResult{Failure: t.outcome(failure.Of(err)).Detail, Credit: result.GetCredit()}
 	}
 	result.Tag = t.tag
 	t.server.metrics.observe(t.kind, t.started, err)
@@ -46,10 +48,10 @@ func (t *task) finish(result *kestrelv1.OperationResult, err error) {
 
 // outcome is the failure of the operation, given that of this attempt. Only the cell can settle a
 // retry: a write that it refuses uses up its sequence, but a handoff leaves the lease as it was.
-func (t *task) outcome(f failure) failure {
-	reason := f.detail.Reason
+func (t *task) outcome(f failure.Error) failure.Error {
+	reason := f.Detail.Reason
 	if t.retry && (reason == kestrelv1.Failure_DENIED || reason == kestrelv1.Failure_REFUSED && t.kind != writeKind) {
-		return failf(kestrelv1.Failure_UNKNOWN, "an earlier attempt may still apply; this one failed: %v", f)
+		return failure.New(kestrelv1.Failure_UNKNOWN, "an earlier attempt may still apply; this one failed: %v", f)
 	}
 	return f
 }
@@ -82,13 +84,13 @@ func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, 
 	case *kestrelv1.Operation_Get:
 		t.kind = "get"
 		if held.refused {
-			err = failf(kestrelv1.Failure_REFUSED, noRoom)
+			err = failure.New(kestrelv1.Failure_REFUSED, noRoom)
 		} else {
 			err = g.get(who, request.Get.GetKey(), deadline, finish)
 		}
 	default:
 		t.kind = "invalid"
-		err = invalidf("the operation is empty, or of a kind that this node does not know")
+		err = failure.Invalid("the operation is empty, or of a kind that this node does not know")
 	}
 	if err != nil {
 		finish(nil, err)
@@ -102,18 +104,9 @@ func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, 
 func (c caller) home(key string) (string, error) {
 	home, err := limits.Home(key)
 	if err != nil {
-		return "", checkInput(err)
+		return "", failure.OfInput(err)
 	}
 	return home, c.MayUseKey(key)
-}
-
-// homeToRead is home for a caller that only reads the key.
-func (c caller) homeToRead(key string) (string, error) {
-	home, err := limits.Home(key)
-	if err != nil {
-		return "", checkInput(err)
-	}
-	return home, c.MayReadKey(key)
 }
 
 // simple is an operation whose result says little more than whether it succeeded.
@@ -121,10 +114,10 @@ func simple(body *wire.Operation, home, key string, finish finisher) *route.Oper
 	return &route.Operation{Body: body, Home: home, Done: func(_ group.ID, result *wire.Result, err error) {
 		if body.Session != 0 && errors.Is(err, route.ErrNoRoot) {
 			// The session may have a lease in a home that this node has missed, and gives up on an invalid release or cancel.
-			err = failf(kestrelv1.Failure_REFUSED, "%v", err)
+			err = failure.New(kestrelv1.Failure_REFUSED, "%v", err)
 		}
 		public := &kestrelv1.OperationResult{Versions: result.GetVersions(), Late: result.GetLate(), ReturnedFence: result.GetReturnedFence()}
-		finish(public, resultError(result, err, key))
+		finish(public, failure.OfResult(result, err, key))
 	}}
 }
 
@@ -137,11 +130,11 @@ func (awaited) succession() succession { return dependent }
 
 // run does one operation for a unary call.
 func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation) (*kestrelv1.OperationResult, error) {
-	bounded, cancel := bound(ctx)
+	bounded, cancel := inflow.Bound(ctx)
 	defer cancel()
 	deadline, _ := bounded.Deadline()
 	who := newCaller(ctx, token)
-	g.company.call(who.connection, time.Now())
+	g.reads.NoteCall(who.connection, time.Now())
 	results := make(awaited, 1)
 	held, release := g.admitCall(who, op)
 	defer release()
@@ -150,12 +143,12 @@ func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation)
 	}
 	result := <-results
 	if result.Failure != nil {
-		return nil, failure{result.Failure}
+		return nil, failure.Error{Detail: result.Failure}
 	}
 	if acquired := result.Acquire; acquired != nil && ctx.Err() != nil && op.GetAcquire().RequestId == 0 {
 		// Nobody is left to learn of the lease.
 		g.giveBack(who, op.GetAcquire().Key, acquired.RequestId)
-		return nil, asFailure(ctx.Err())
+		return nil, failure.Of(ctx.Err())
 	}
 	return result, nil
 }

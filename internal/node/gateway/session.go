@@ -11,7 +11,9 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/presence"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -109,7 +111,7 @@ type session struct {
 	// company is how many sessions the node had when this one came. It does not change.
 	company int
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
-	keepAlive, events signal
+	keepAlive, events sleep.Signal
 	// These are as in the request for the events.
 	briefRepeats, checksApart bool
 	// owing is the cells whose events the node's holder of permits has been told are overdue.
@@ -225,7 +227,7 @@ func (s *session) close() {
 	s.closed = true
 	s.present(0)
 	s.replaceEvents(nil)
-	s.keepAlive.notify()
+	s.keepAlive.Notify()
 }
 
 func (s *session) abandoned(now time.Time) bool {
@@ -243,7 +245,7 @@ func (s *session) dismiss() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.dismissed {
-		s.keepAlive.notify()
+		s.keepAlive.Notify()
 	}
 	return !s.dismissed && s.live(time.Now())
 }
@@ -338,7 +340,7 @@ func (s *session) note(l *link) {
 
 func (s *session) tell(l *link) {
 	s.note(l)
-	s.keepAlive.notify()
+	s.keepAlive.Notify()
 }
 
 // confirmed takes what majorities of cells have said of the session.
@@ -373,7 +375,7 @@ func (s *session) passBarrier(l *link) {
 		l.sequence, l.barrier, l.withheld = c.sequence, c.barrier, confirmed{}
 		s.note(l)
 		if !later {
-			s.keepAlive.notify()
+			s.keepAlive.Notify()
 		}
 	}
 }
@@ -427,6 +429,6 @@ func (s *session) attach(op *route.Operation, attach *wire.Attach, done func(*li
 
 // submit sends one of the session's own operations once the lock is released.
 func (s *session) submit(op *route.Operation) {
-	op.Deadline, op.Body.Renewal = answerBy(time.Now(), 0), s.renewal.Load()
+	op.Deadline, op.Body.Renewal = inflow.AnswerBy(time.Now(), 0), s.renewal.Load()
 	s.after = append(s.after, func() { s.server.config.Caller.Submit(op) })
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -82,7 +83,7 @@ func (c caller) operationID(requestID, scope uint64) uint64 {
 	return (requestID ^ c.mask) + scope*spread
 }
 
-func noSession(why string) failure { return failf(kestrelv1.Failure_NO_SESSION, "%s", why) }
+func noSession(why string) failure.Error { return failure.New(kestrelv1.Failure_NO_SESSION, "%s", why) }
 
 var errNotOpen = noSession("the session is not open on this node")
 
@@ -107,7 +108,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	g.nameNode(ctx)
 	who := newCaller(ctx, cmp.Or(request.Session, rand.Text()))
 	if err := who.MayControl(); err != nil {
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	}
 	controller := &wire.Controller{
 		Name:     cmp.Or(request.Name, who.Name),
@@ -131,7 +132,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	}
 	moving := int64(len(request.MovingHomes))
 	if !g.presented.Take(who.name, moving) {
-		return nil, failf(kestrelv1.Failure_REFUSED, "this identity's sessions have their share of the %d moving homes that a node takes", maxPresented)
+		return nil, failure.New(kestrelv1.Failure_REFUSED, "this identity's sessions have their share of the %d moving homes that a node takes", maxPresented)
 	}
 	s, err := g.admit(who, controller, mark, request)
 	if err != nil {
@@ -140,7 +141,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	}
 	s.resume(request)
 	g.metrics.opened(request)
-	g.changed.notify()
+	g.changed.Notify()
 	return &kestrelv1.OpenSessionResponse{
 		Session:         who.token,
 		Site:            controller.Site,
@@ -188,19 +189,19 @@ func sameTerms(open, again *wire.Controller) bool {
 func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kestrelv1.OpenSessionRequest) error {
 	switch {
 	case len(who.token) < minTokenBytes || len(who.token) > maxTokenBytes:
-		return invalidf("session token is %d bytes; it must be %d to %d", len(who.token), minTokenBytes, maxTokenBytes)
+		return failure.Invalid("session token is %d bytes; it must be %d to %d", len(who.token), minTokenBytes, maxTokenBytes)
 	case len(request.Cursors) > maxCarried || len(request.MovingHomes) > maxCarried:
-		return invalidf("a session carries at most %d cursors and moving homes", maxCarried)
+		return failure.Invalid("a session carries at most %d cursors and moving homes", maxCarried)
 	case strings.Contains(controller.Name, "@"):
-		return invalidf("a controller's name may not hold \"@\"")
+		return failure.Invalid("a controller's name may not hold \"@\"")
 	case len(request.OwnAddress) > maxAddressBytes:
-		return invalidf("the own node's address is %d bytes; the limit is %d", len(request.OwnAddress), maxAddressBytes)
+		return failure.Invalid("the own node's address is %d bytes; the limit is %d", len(request.OwnAddress), maxAddressBytes)
 	case request.Capacity > 0 && request.Pool == "":
-		return invalidf("a capacity needs a pool")
+		return failure.Invalid("a capacity needs a pool")
 	}
 	for _, cursor := range request.Cursors {
 		if !group.ID(cursor.Cell).IsCell() || cursor.Attachment == 0 {
-			return invalidf("cursor of cell %d, attachment %d, is not one that a node gave", cursor.Cell, cursor.Attachment)
+			return failure.Invalid("cursor of cell %d, attachment %d, is not one that a node gave", cursor.Cell, cursor.Attachment)
 		}
 	}
 	problems := []error{
@@ -210,7 +211,7 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 	for _, home := range request.MovingHomes {
 		problems = append(problems, limits.Name("home", home))
 	}
-	return checkInput(problems...)
+	return failure.OfInput(problems...)
 }
 
 // admit finds or makes a session. One that is attached to cells may have leases to lose, so it may use
@@ -227,7 +228,7 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 	case g.leaving.Err() != nil:
 		return nil, noSession("this node is stopping")
 	case s != nil && (s.who.name != who.name || s.who.token != who.token || !sameTerms(s.controller, controller)):
-		return nil, invalidf("the session is open with another name, site, TTL, pool, failback or declines")
+		return nil, failure.Invalid("the session is open with another name, site, TTL, pool, failback or declines")
 	case !held.open(who, attached || s != nil, request):
 		return nil, errNoConnections
 	case s != nil:
@@ -235,10 +236,10 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 		return s, nil
 	case !attached && !who.share.HasSpare():
 		held.end()
-		return nil, failf(kestrelv1.Failure_REFUSED, "this client has as many sessions as its share of the node's memory allows; the rest is kept for those of a node that fails")
+		return nil, failure.New(kestrelv1.Failure_REFUSED, "this client has as many sessions as its share of the node's memory allows; the rest is kept for those of a node that fails")
 	case !g.seats.Take(who.name, 1):
 		held.end()
-		return nil, failf(kestrelv1.Failure_REFUSED, "this identity has its share of the %d sessions that a node serves", maxSessions)
+		return nil, failure.New(kestrelv1.Failure_REFUSED, "this identity has its share of the %d sessions that a node serves", maxSessions)
 	}
 	s = newSession(g, who, controller, mark, held)
 	s.company = len(g.sessions)

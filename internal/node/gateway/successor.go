@@ -8,6 +8,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/standbys"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -99,7 +101,7 @@ func (g *Server) prepareSuccessor(ctx context.Context, s *session, name string, 
 	case successor != nil:
 		return successor.who.session, nil
 	case name != "":
-		return 0, failf(kestrelv1.Failure_REFUSED, "no other running controller on this node is named %q and may hold the session's keys", name)
+		return 0, failure.New(kestrelv1.Failure_REFUSED, "no other running controller on this node is named %q and may hold the session's keys", name)
 	}
 	return 0, nil
 }
@@ -118,7 +120,7 @@ func (g *Server) inviteSuccessor(ctx context.Context, leaving *wire.Leaver, name
 	defer cancel()
 	again := time.NewTicker(handoffPatience/invitationTries + g.roundTripTo(site))
 	defer again.Stop()
-	sendMessage(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
+	standbys.Send(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
 	for tries := 1; ; {
 		select {
 		case answer := <-i.answers:
@@ -130,7 +132,7 @@ func (g *Server) inviteSuccessor(ctx context.Context, leaving *wire.Leaver, name
 			if tries++; tries > invitationTries {
 				return 0
 			}
-			sendMessage(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
+			standbys.Send(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
 		case <-ctx.Done():
 			return successor
 		}
@@ -202,7 +204,7 @@ func (g *Server) checkDrainTo(who caller, request *kestrelv1.DrainRequest) error
 		return nil
 	}
 	if request.Session == "" || request.Undo {
-		return invalidf("only a session's own drain can name a successor")
+		return failure.Invalid("only a session's own drain can name a successor")
 	}
 	s, err := g.session(who)
 	if err == nil {

@@ -13,6 +13,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
@@ -63,13 +65,13 @@ func (g *Server) Delete(ctx context.Context, request *kestrelv1.DeleteRequest) (
 func (g *Server) Revoke(ctx context.Context, request *kestrelv1.RevokeRequest) (*kestrelv1.RevokeResponse, error) {
 	who := newCaller(ctx, "")
 	if !who.IsOperator() {
-		return nil, asFailure(who.Deny("administer the cluster, and so not revoke %q", request.Key))
+		return nil, failure.Of(who.Deny("administer the cluster, and so not revoke %q", request.Key))
 	}
 	home, err := who.home(request.Key)
 	if err != nil {
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	}
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	body := who.operation()
 	body.Kind = &wire.Operation_Revoke{Revoke: &wire.Revoke{Key: request.Key, Force: request.Force}}
@@ -88,9 +90,9 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	}
 	held, err := g.toDrain(who, request)
 	if err != nil {
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	}
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	if request.Watch {
 		return g.watchDrain(ctx, request, held.cells())
@@ -101,7 +103,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	}
 	successor, err := g.drainSuccessor(ctx, who, request, held.cells())
 	if err != nil {
-		return nil, failf(kestrelv1.Failure_UNKNOWN, "the session inherits no more, but: %v", err)
+		return nil, failure.New(kestrelv1.Failure_UNKNOWN, "the session inherits no more, but: %v", err)
 	}
 	for {
 		left, err := send(ctx, held.cells(), func(cell group.ID) *wire.Operation {
@@ -113,7 +115,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 			return body
 		})
 		if err != nil {
-			return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
+			return nil, failure.New(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 		}
 		// A home that is between cells counts as one record, until its next cell can say better.
 		underway := uint64(len(held.moving)+len(left.Moving)) + route.MissedHomes(left.Homes)
@@ -122,10 +124,10 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 			return &kestrelv1.DrainResponse{Remaining: left.Count + underway}, nil
 		}
 		if !sleep.For(ctx, limits.RenewalPeriod) {
-			return nil, failf(kestrelv1.Failure_UNKNOWN, "a home is moving between cells; repeat the call")
+			return nil, failure.New(kestrelv1.Failure_UNKNOWN, "a home is moving between cells; repeat the call")
 		}
 		if held, err = g.toDrain(who, request); err != nil {
-			return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
+			return nil, failure.New(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 		}
 	}
 }
@@ -137,7 +139,7 @@ func (g *Server) watchDrain(ctx context.Context, request *kestrelv1.DrainRequest
 		return counted[0], err
 	})
 	if err != nil {
-		return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
+		return nil, failure.New(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 	}
 	// A new cell learns only from its steward that a site is off duty.
 	return &kestrelv1.DrainResponse{Remaining: left.Count + route.MissedHomes(left.Homes), Reversed: left.Undrained && !request.OffDuty}, nil
@@ -149,13 +151,13 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 		named += min(len(name), 1)
 	}
 	if named != 1 {
-		return held, invalidf("a drain names exactly one of a session, a controller and a site")
+		return held, failure.Invalid("a drain names exactly one of a session, a controller and a site")
 	}
 	if request.OffDuty && request.Site == "" {
-		return held, invalidf("only a site can be off duty")
+		return held, failure.Invalid("only a site can be off duty")
 	}
 	if request.Watch && (request.Undo || request.Session != "") {
-		return held, invalidf("only the drain of a controller or a site can be watched")
+		return held, failure.Invalid("only the drain of a controller or a site can be watched")
 	}
 	if request.Session != "" {
 		s, err := g.session(who)
@@ -170,14 +172,14 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 	}
 	name, site, qualified := strings.Cut(request.Controller, "@")
 	if qualified && (name == "" || site == "") {
-		return held, invalidf("a controller is named as \"name\" or \"name@site\", not %q", request.Controller)
+		return held, failure.Invalid("a controller is named as \"name\" or \"name@site\", not %q", request.Controller)
 	}
-	if err := checkInput(limits.Name("controller name", name), limits.Name("site", site+request.Site)); err != nil {
+	if err := failure.OfInput(limits.Name("controller name", name), limits.Name("site", site+request.Site)); err != nil {
 		return held, err
 	}
 	// A site may be retired while its drain is watched.
 	if _, known := g.config.Topology().Site(request.Site); request.Site != "" && !known && !request.Watch {
-		return held, invalidf("unknown site %q", request.Site)
+		return held, failure.Invalid("unknown site %q", request.Site)
 	}
 	return g.allCells(), nil
 }
@@ -246,7 +248,7 @@ func (g *Server) askEveryCell(ctx context.Context, known []group.ID, awaitFoundi
 // toCells sends an operation to each cell, and returns their counts and homes together,
 // and one of their errors.
 func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(group.ID) *wire.Operation) (total *wire.Result, err error) {
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	type outcome struct {
@@ -257,7 +259,7 @@ func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(g
 	for _, cell := range cells {
 		g.config.Caller.Submit(&route.Operation{Body: operation(cell), Cell: cell, Deadline: deadline, Done: func(_ group.ID, result *wire.Result, err error) {
 			if result.GetCode() != wire.Code_NOT_FOUND {
-				err = resultError(result, err, cell.String())
+				err = failure.OfResult(result, err, cell.String())
 			}
 			outcomes <- outcome{proto.CloneOf(result), err}
 		}})

@@ -7,6 +7,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -77,15 +78,15 @@ func (w *write) done(_ group.ID, result *wire.Result, err error) {
 		w.result.BeatPeriodUs, w.result.BeatInUs = uint32(beat.Period.Microseconds()), uint32(beat.Next(now).Sub(now).Microseconds())
 	}
 	if err == nil && result.Code == wire.Code_AFTER_REFUSAL && w.mayRetry {
-		err = failf(kestrelv1.Failure_UNKNOWN, "%s: a retry is refused with `after`, and goes ahead without", result.Detail)
+		err = failure.New(kestrelv1.Failure_UNKNOWN, "%s: a retry is refused with `after`, and goes ahead without", result.Detail)
 	}
-	w.finish(&w.result, resultError(result, err, w.first.Key))
+	w.finish(&w.result, failure.OfResult(result, err, w.first.Key))
 }
 
 func checkBatch(who caller, request *kestrelv1.BatchRequest) (home string, err error) {
 	count, size := len(request.GetMutations()), 0
 	if count == 0 || count > limits.BatchRecords {
-		return "", invalidf("batch has %d records; it must have 1 to %d", count, limits.BatchRecords)
+		return "", failure.Invalid("batch has %d records; it must have 1 to %d", count, limits.BatchRecords)
 	}
 	for i, m := range request.Mutations {
 		its, err := who.home(m.Key)
@@ -96,12 +97,12 @@ func checkBatch(who caller, request *kestrelv1.BatchRequest) (home string, err e
 			return "", err
 		}
 		if home = cmp.Or(home, its); its != home {
-			return "", invalidf("a batch changes one home, and this one names %q and %q", home, its)
+			return "", failure.Invalid("a batch changes one home, and this one names %q and %q", home, its)
 		}
 		size += len(m.Value)
 	}
 	if size > limits.BatchBytes {
-		return "", invalidf("batch is %d bytes; the limit is %d", size, limits.BatchBytes)
+		return "", failure.Invalid("batch is %d bytes; the limit is %d", size, limits.BatchBytes)
 	}
 	return home, nil
 }
@@ -110,18 +111,18 @@ func checkMutation(who caller, request *kestrelv1.BatchRequest, i int) error {
 	m := request.Mutations[i]
 	switch {
 	case m.Sequence != 0 && who.session == 0:
-		return invalidf("%s: a sequence needs a session", m.Key)
+		return failure.Invalid("%s: a sequence needs a session", m.Key)
 	case m.After != 0 && m.After >= m.Sequence:
-		return invalidf("%s: a write can come only after a lower sequence", m.Key)
+		return failure.Invalid("%s: a write can come only after a lower sequence", m.Key)
 	case request.Retry && (m.Sequence == 0 || request.RequestId == 0):
-		return invalidf("%s: only a write with a sequence and a request ID can be retried", m.Key)
+		return failure.Invalid("%s: only a write with a sequence and a request ID can be retried", m.Key)
 	case m.Delete && len(m.Value) > 0:
-		return invalidf("%s: a delete carries no value", m.Key)
+		return failure.Invalid("%s: a delete carries no value", m.Key)
 	}
 	for _, earlier := range request.Mutations[:i] {
 		if earlier.Key == m.Key {
-			return invalidf("%s is in the batch twice", m.Key)
+			return failure.Invalid("%s is in the batch twice", m.Key)
 		}
 	}
-	return checkInput(limits.Value(m.Value))
+	return failure.OfInput(limits.Value(m.Value))
 }

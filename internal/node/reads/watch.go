@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"
@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/process/budget"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -29,23 +31,23 @@ type watcher struct {
 	// after is the revision up to which the client has been sent every change. The tap moves it on
 	// while the watcher sleeps.
 	after uint64
-	wake  signal
+	wake  sleep.Signal
 	// told is the last revision that the client was sent, and toldAt is when.
 	told   uint64
 	toldAt time.Time
 }
 
-// Watch implements kestrelv1.OwnershipServer.
-func (g *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) error {
-	who := newCaller(stream.Context(), "")
+// Watch serves the call of that name in kestrelv1.OwnershipServer.
+func (s *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) error {
+	who := newCaller(stream.Context())
 	home, err := who.prefixHome(request.Prefix)
 	if err != nil {
-		return asFailure(err)
+		return failure.Of(err)
 	}
 	if home == "" {
-		return invalidf("a watch's prefix must start with \"home/\", and %q does not", request.Prefix)
+		return failure.Invalid("a watch's prefix must start with \"home/\", and %q does not", request.Prefix)
 	}
-	r := g.newRead(g.watches.shares, g.readerOf(stream.Context(), who), "watch", home)
+	r := s.newRead(s.watches.shares, s.readerOf(stream.Context(), who), "watch", home)
 	place, err := r.admit()
 	if err != nil {
 		return err
@@ -55,23 +57,23 @@ func (g *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownersh
 	r.path = append(slices.Clip(r.path), rand.Text())
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
-	defer context.AfterFunc(g.leaving, cancel)()
-	w := &watcher{read: r, stream: stream, home: home, prefix: request.Prefix, wake: newSignal()}
-	if err = w.run(ctx, request); g.leaving.Err() != nil {
-		return failf(kestrelv1.Failure_REFUSED, "this node is stopping; resume the watch on another")
+	defer context.AfterFunc(s.config.Leaving, cancel)()
+	w := &watcher{read: r, stream: stream, home: home, prefix: request.Prefix, wake: sleep.NewSignal()}
+	if err = w.run(ctx, request); s.config.Leaving.Err() != nil {
+		return failure.New(kestrelv1.Failure_REFUSED, "this node is stopping; resume the watch on another")
 	}
 	return err
 }
 
 func (w *watcher) run(ctx context.Context, request *kestrelv1.WatchRequest) error {
 	w.pace(ctx, readPace)
-	mark, err := w.server.incarnation(ctx)
+	mark, err := w.server.config.Incarnation(ctx)
 	if err != nil {
 		return err
 	}
 	after := request.After
-	if after != nil && request.Incarnation != nil && incarnation(*request.Incarnation) != mark {
-		return failf(kestrelv1.Failure_COMPACTED, "revision %d is of a cluster that this one has replaced", *after)
+	if after != nil && request.Incarnation != nil && *request.Incarnation != mark {
+		return failure.New(kestrelv1.Failure_COMPACTED, "revision %d is of a cluster that this one has replaced", *after)
 	}
 	now, err := w.server.position(ctx, w.home)
 	if err != nil {
@@ -86,11 +88,11 @@ func (w *watcher) run(ctx context.Context, request *kestrelv1.WatchRequest) erro
 	cancel()
 	if w.after = from; after != nil {
 		if w.after = *after; w.after > from {
-			return invalidf("home %q has reached only revision %d, not %d", w.home, from, w.after)
+			return failure.Invalid("home %q has reached only revision %d, not %d", w.home, from, w.after)
 		}
 	}
 	w.told, w.toldAt = w.after, time.Now()
-	if err := w.stream.Send(&kestrelv1.WatchResponse{Revision: w.after, Incarnation: new(uint32(mark))}); err != nil {
+	if err := w.stream.Send(&kestrelv1.WatchResponse{Revision: w.after, Incarnation: new(mark)}); err != nil {
 		return err
 	}
 	for {
@@ -116,7 +118,7 @@ func (w *watcher) follow(ctx context.Context, f *tap) error {
 		case tapIsQuiet:
 			err = w.sleep(ctx, f)
 		case tapHasFailed:
-			if w.after > f.head && asFailure(f.err).detail.Reason == kestrelv1.Failure_COMPACTED {
+			if w.after > f.head && failure.Of(f.err).Detail.Reason == kestrelv1.Failure_COMPACTED {
 				return nil
 			}
 			return f.err

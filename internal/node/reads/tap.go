@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"
@@ -75,13 +75,13 @@ type tapPage struct {
 }
 
 // joinTap returns a tap that covers a prefix. If that is new, it starts after the given revision.
-func (g *Server) joinTap(home, prefix string, after uint64) *tap {
-	g.watches.mu.Lock()
-	defer g.watches.mu.Unlock()
-	taps := g.watches.taps[home]
+func (s *Server) joinTap(home, prefix string, after uint64) *tap {
+	s.watches.mu.Lock()
+	defer s.watches.mu.Unlock()
+	taps := s.watches.taps[home]
 	if taps == nil {
 		taps = map[string]*tap{}
-		g.watches.taps[home] = taps
+		s.watches.taps[home] = taps
 	}
 	if taps[prefix] == nil && len(taps) >= maxNarrowTaps {
 		prefix = home + "/"
@@ -90,17 +90,17 @@ func (g *Server) joinTap(home, prefix string, after uint64) *tap {
 		ctx, stop := context.WithCancel(context.Background())
 		f := &tap{home: home, prefix: prefix, stop: stop, floor: after, head: after, sleepers: map[string]map[*watcher]struct{}{}, lengths: map[int]int{}}
 		taps[prefix] = f
-		go g.runTap(ctx, f, after)
+		go s.runTap(ctx, f, after)
 	}
 	taps[prefix].watchers++
 	return taps[prefix]
 }
 
-func (g *Server) leaveTap(f *tap) {
-	g.watches.mu.Lock()
-	defer g.watches.mu.Unlock()
+func (s *Server) leaveTap(f *tap) {
+	s.watches.mu.Lock()
+	defer s.watches.mu.Unlock()
 	if f.watchers--; f.watchers == 0 {
-		g.watches.unlist(f)
+		s.watches.unlist(f)
 		f.stop()
 	}
 }
@@ -114,11 +114,11 @@ func (w *watches) unlist(f *tap) {
 }
 
 // runTap asks the cell until that fails, and keeps the tap's pages until its last watcher has left.
-func (g *Server) runTap(ctx context.Context, f *tap, after uint64) {
-	err := g.fill(ctx, f, after)
-	g.watches.mu.Lock()
-	g.watches.unlist(f)
-	g.watches.mu.Unlock()
+func (s *Server) runTap(ctx context.Context, f *tap, after uint64) {
+	err := s.fill(ctx, f, after)
+	s.watches.mu.Lock()
+	s.watches.unlist(f)
+	s.watches.mu.Unlock()
 	f.fail(err)
 	<-ctx.Done()
 	for page := range f.pages.IterPopFront() {
@@ -126,22 +126,22 @@ func (g *Server) runTap(ctx context.Context, f *tap, after uint64) {
 	}
 }
 
-func (g *Server) fill(ctx context.Context, f *tap, after uint64) error {
-	for tree, least := g.watches.waiting, leastAnswerBytes; ; {
-		cell, _ := g.config.Caller.Table().Home(f.home)
+func (s *Server) fill(ctx context.Context, f *tap, after uint64) error {
+	for tree, least := s.watches.waiting, leastAnswerBytes; ; {
+		cell, _ := s.config.Caller.Table().Home(f.home)
 		claim, err := tree.Take(ctx, budget.Ask{Path: []string{cell.String(), f.prefix}, Least: int64(least), Most: mostAnswerBytes})
 		if err != nil {
 			return err
 		}
-		answer, err := g.events(ctx, f.home, &wire.WatchQuery{Prefix: f.prefix, After: after}, int(claim.Bytes()), watchWait)
+		answer, err := s.events(ctx, f.home, &wire.WatchQuery{Prefix: f.prefix, After: after}, int(claim.Bytes()), watchWait)
 		if err == nil {
-			f.add(answer.Answer, g.watches.kept)
+			f.add(answer.Answer, s.watches.kept)
 		}
 		if claim.Release(); err != nil {
 			return err
 		}
-		if after, tree, least = answer.Position, g.watches.waiting, leastAnswerBytes; answer.More {
-			tree, least = g.watches.fetching, max(int(answer.NeedsBytes), leastPageBytes)
+		if after, tree, least = answer.Position, s.watches.waiting, leastAnswerBytes; answer.More {
+			tree, least = s.watches.fetching, max(int(answer.NeedsBytes), leastPageBytes)
 		}
 	}
 }
@@ -200,7 +200,7 @@ func (f *tap) fail(err error) {
 func (f *tap) wake(prefix string) {
 	for w := range f.sleepers[prefix] {
 		f.unsleep(w)
-		w.wake.notify()
+		w.wake.Notify()
 	}
 }
 

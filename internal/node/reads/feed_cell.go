@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"
@@ -27,7 +27,7 @@ func (f *feed) join(ctx context.Context, cell group.ID, h *fedHome) {
 	}
 	delete(f.behind, h.name)
 	if len(f.behind) == 0 {
-		f.caughtUp.notify()
+		f.caughtUp.Notify()
 	}
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -56,22 +57,22 @@ func (k *keepers) receive(from string, payload []byte) {
 }
 
 // inquire returns a way to send one query to any keepers, and their replies until ctx ends.
-func (g *Server) inquire(ctx context.Context, query *wire.WatchQuery, maxBytes int) (ask func(keeper), replies chan keeperReply) {
+func (s *Server) inquire(ctx context.Context, query *wire.WatchQuery, maxBytes int) (ask func(keeper), replies chan keeperReply) {
 	id := rand.Uint64()
 	replies = make(chan keeperReply, maxUnreadReplies)
-	g.keepers.open.Store(id, replies)
-	context.AfterFunc(ctx, func() { g.keepers.open.Delete(id) })
+	s.keepers.open.Store(id, replies)
+	context.AfterFunc(ctx, func() { s.keepers.open.Delete(id) })
 	return func(k keeper) {
 		request := &wire.HistoryRequest{Id: id, Cell: uint64(k.cell), Query: query, MaxBytes: uint32(maxBytes)}
-		g.config.Network.Send(k.site, transport.LaneBulk, transport.KindHistory, wire.Encode(request))
+		s.config.Network.Send(k.site, transport.LaneBulk, transport.KindHistory, wire.Encode(request))
 	}, replies
 }
 
 // readKeeper returns a page of past changes, or nil.
-func (g *Server) readKeeper(ctx context.Context, k keeper, query *wire.WatchQuery, maxBytes int) *wire.Answer {
+func (s *Server) readKeeper(ctx context.Context, k keeper, query *wire.WatchQuery, maxBytes int) *wire.Answer {
 	ctx, cancel := context.WithTimeout(ctx, keeperPatience)
 	defer cancel()
-	ask, replies := g.inquire(ctx, query, maxBytes)
+	ask, replies := s.inquire(ctx, query, maxBytes)
 	ask(k)
 	select {
 	case reply := <-replies:
@@ -95,28 +96,28 @@ type keeperSearch struct {
 
 // findKeeper returns the first site to say that it has a query's next change. It starts with a cell's voters, and those
 // that lack the change name the home's earlier cell, or their own former voters.
-func (g *Server) findKeeper(ctx context.Context, cell group.ID, query *wire.WatchQuery) (keeper, error) {
+func (s *Server) findKeeper(ctx context.Context, cell group.ID, query *wire.WatchQuery) (keeper, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ask, replies := g.inquire(ctx, query, 1)
-	s := keeperSearch{g, ask, map[group.ID][]string{}, map[keeper]bool{}, map[keeper]time.Time{}}
-	s.addCell(ctx, cell)
-	for again := time.Tick(keeperPeriod); s.hopeful() || len(replies) > 0; {
+	ask, replies := s.inquire(ctx, query, 1)
+	search := keeperSearch{s, ask, map[group.ID][]string{}, map[keeper]bool{}, map[keeper]time.Time{}}
+	search.addCell(ctx, cell)
+	for again := time.Tick(keeperPeriod); search.hopeful() || len(replies) > 0; {
 		select {
 		case <-ctx.Done():
 			return keeper{}, unreachablePast(query)
 		case <-again:
-			for k := range s.awaited {
+			for k := range search.awaited {
 				ask(k)
 			}
 		case reply := <-replies:
 			if reply.answer != nil && reply.answer.Code == wire.Code_OK {
 				return reply.keeper, nil
 			}
-			s.note(ctx, reply)
+			search.note(ctx, reply)
 		}
 	}
-	return keeper{}, s.verdict(query)
+	return keeper{}, search.verdict(query)
 }
 
 func (s *keeperSearch) note(ctx context.Context, reply keeperReply) {
@@ -169,18 +170,18 @@ func (s *keeperSearch) verdict(query *wire.WatchQuery) error {
 			return unreachablePast(query)
 		}
 	}
-	late := failf(kestrelv1.Failure_COMPACTED, "%s: the changes after revision %d are no longer kept", query.Prefix, query.After)
+	late := failure.New(kestrelv1.Failure_COMPACTED, "%s: the changes after revision %d are no longer kept", query.Prefix, query.After)
 	var silent []string
 	for k := range s.awaited {
 		silent = append(silent, k.site)
 	}
 	if len(silent) > 0 {
 		slices.Sort(silent)
-		late.detail.Message += ", unless by these sites, which do not answer: " + strings.Join(slices.Compact(silent), " ")
+		late.Detail.Message += ", unless by these sites, which do not answer: " + strings.Join(slices.Compact(silent), " ")
 	}
 	return late
 }
 
 func unreachablePast(query *wire.WatchQuery) error {
-	return failf(kestrelv1.Failure_REFUSED, "%s: the sites that may have the changes after revision %d are busy or out of reach", query.Prefix, query.After)
+	return failure.New(kestrelv1.Failure_REFUSED, "%s: the sites that may have the changes after revision %d are busy or out of reach", query.Prefix, query.After)
 }

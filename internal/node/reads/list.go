@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"cmp"
@@ -14,6 +14,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -31,35 +33,34 @@ func listQuery(list *wire.ListQuery) route.CellQuery {
 	return route.CellQuery{Query: &wire.Query{Kind: &wire.Query_List{List: list}}}
 }
 
-// List implements kestrelv1.OwnershipServer.
-func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (response *kestrelv1.ListResponse, err error) {
-	defer func(started time.Time) { g.metrics.observe("list", started, err) }(time.Now())
-	who := newCaller(ctx, "")
+// List serves the call of that name in kestrelv1.OwnershipServer.
+func (s *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (response *kestrelv1.ListResponse, err error) {
+	who := newCaller(ctx)
 	home, err := who.prefixHome(request.Prefix)
 	switch {
 	case err != nil:
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	case request.Limit > limits.ListRecords:
-		return nil, invalidf("a page holds at most %d records, not %d", limits.ListRecords, request.Limit)
+		return nil, failure.Invalid("a page holds at most %d records, not %d", limits.ListRecords, request.Limit)
 	case len(request.After) > limits.KeyBytes || len(request.Owner) > 2*limits.NameBytes+1:
-		return nil, invalidf("the owner or the key to start after is too long")
+		return nil, failure.Invalid("the owner or the key to start after is too long")
 	}
-	bounded, cancel := bound(ctx)
+	bounded, cancel := inflow.Bound(ctx)
 	defer cancel()
 	prefixes, homes := []string{request.Prefix}, uint64(0)
 	if home == "" {
-		if prefixes, homes = g.homesToList(who, request); homes != request.ReadAt.GetHomes() {
-			if err := g.config.Caller.Table().Resolver().ResolveHomes(bounded, request.Prefix); err != nil {
-				return nil, asFailure(err)
+		if prefixes, homes = s.homesToList(who, request); homes != request.ReadAt.GetHomes() {
+			if err := s.config.Caller.Table().Resolver().ResolveHomes(bounded, request.Prefix); err != nil {
+				return nil, failure.Of(err)
 			}
-			prefixes, homes = g.homesToList(who, request)
+			prefixes, homes = s.homesToList(who, request)
 		}
 		if len(prefixes) == 0 {
 			return &kestrelv1.ListResponse{}, nil
 		}
 	}
 	first, _, _ := strings.Cut(prefixes[0], "/")
-	r := g.newRead(g.reads, g.readerOf(ctx, who), "list", first)
+	r := s.newRead(s.reads, s.readerOf(ctx, who), "list", first)
 	// The window lets so few pages through at once that they crowd nobody out.
 	r.unpaced = true
 	place, err := r.admit()
@@ -72,7 +73,7 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 		least = leastPageBytes
 	}
 	claim, err := r.within(bounded, least, func(maxBytes int) (needs int, err error) {
-		response, needs, err = g.listPage(bounded, request, prefixes, maxBytes)
+		response, needs, err = s.listPage(bounded, request, prefixes, maxBytes)
 		return needs, err
 	})
 	if err != nil {
@@ -89,8 +90,8 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 // homesToList returns, in key order, the prefixes of the homes that a list has yet to finish. The
 // digest, which is never zero, is of all that the table has for it: a node whose digest is that of the
 // page before knows the homes that the directory named then.
-func (g *Server) homesToList(who caller, request *kestrelv1.ListRequest) (prefixes []string, digest uint64) {
-	table := g.config.Caller.Table()
+func (s *Server) homesToList(who caller, request *kestrelv1.ListRequest) (prefixes []string, digest uint64) {
+	table := s.config.Caller.Table()
 	// The prefix of a key space means that space alone: "subscribers." lists nothing of subscribers.eu.
 	_, known := table.Home(limits.FirstHome(request.Prefix))
 	space := known && strings.HasSuffix(request.Prefix, limits.SpaceSeparator)
@@ -115,7 +116,7 @@ func (g *Server) homesToList(who caller, request *kestrelv1.ListRequest) (prefix
 // listPage fills a page from prefixes that are in key order and each within one home, or says what
 // its first record needs. Asking home by home, not cell by cell, reads little beyond the page and
 // follows homes that move.
-func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, room int) (_ *kestrelv1.ListResponse, needs int, _ error) {
+func (s *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, room int) (_ *kestrelv1.ListResponse, needs int, _ error) {
 	limit, widest := cmp.Or(int(request.Limit), limits.ListRecords), bareHomesAtOnce
 	if request.Values {
 		widest = homesAtOnce
@@ -129,7 +130,7 @@ func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 		}
 		wave := prefixes[:min(width, len(prefixes), room/leastAnswerBytes)]
 		prefixes = prefixes[len(wave):]
-		answers, err := g.listAll(ctx, request, wave, limit-len(response.Records), room/len(wave))
+		answers, err := s.listAll(ctx, request, wave, limit-len(response.Records), room/len(wave))
 		if err != nil {
 			return nil, 0, err
 		}
@@ -155,7 +156,7 @@ func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 	return response, 0, nil
 }
 
-func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, limit, maxBytes int) ([]found, error) {
+func (s *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, limit, maxBytes int) ([]found, error) {
 	answers, errs := make([]found, len(prefixes)), make([]error, len(prefixes))
 	var asking sync.WaitGroup
 	for i, prefix := range prefixes {
@@ -164,27 +165,27 @@ func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, pr
 			query := listQuery(&wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values, Waiting: request.Waiting})
 			// A list of one home gives a revision to watch from, which only a home that exists has.
 			query.MaxBytes, query.MayBeUncreated = uint32(maxBytes), prefix != request.Prefix
-			answers[i], errs[i] = g.listHome(ctx, home, query, request.ReadAt)
+			answers[i], errs[i] = s.listHome(ctx, home, query, request.ReadAt)
 		})
 	}
 	asking.Wait()
 	if err := errors.Join(errs...); err != nil {
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	}
 	return answers, nil
 }
 
 // listHome reads from the nearest replica if that has reached the point of the list's previous
 // page, since all that it then holds was true at some moment of the list.
-func (g *Server) listHome(ctx context.Context, home string, query route.CellQuery, since *kestrelv1.ReadPoint) (found, error) {
-	cell, _ := g.config.Caller.Table().Home(home)
+func (s *Server) listHome(ctx context.Context, home string, query route.CellQuery, since *kestrelv1.ReadPoint) (found, error) {
+	cell, _ := s.config.Caller.Table().Home(home)
 	query.Stale = since != nil && group.ID(since.Cell) == cell
-	answer, err := g.query(ctx, home, query)
+	answer, err := s.query(ctx, home, query)
 	if err != nil {
 		return found{}, err
 	}
 	if query.Stale && (answer.cell != group.ID(since.Cell) || answer.Index < since.Index) {
-		return g.listHome(ctx, home, query, nil)
+		return s.listHome(ctx, home, query, nil)
 	}
-	return answer, codeError(answer.Code, answer.Detail, query.GetList().Prefix)
+	return answer, failure.OfCode(answer.Code, answer.Detail, query.GetList().Prefix)
 }

@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/buffers"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
@@ -93,10 +94,10 @@ type reader struct {
 	socket io.Closer
 }
 
-func (g *Server) readerOf(ctx context.Context, who caller) reader {
+func (s *Server) readerOf(ctx context.Context, who caller) reader {
 	to := reader{identity: who.name, connection: who.connection, json: grpc.ServerTransportStreamFromContext(ctx) == nil}
 	if !to.json {
-		to.codec = g.config.Codec
+		to.codec = s.config.Codec
 	}
 	if from, known := peer.FromContext(ctx); known {
 		to.socket, _ = from.LocalAddr.(io.Closer)
@@ -141,8 +142,8 @@ func (r *read) send(stream grpc.ServerStream, message readAnswer, claim *budget.
 	if r.park(message, claim); r.codec == nil {
 		return stream.SendMsg(message)
 	}
-	sent := newSignal()
-	r.codec.awaited.Store(message, sent.notify)
+	sent := sleep.NewSignal()
+	r.codec.awaited.Store(message, sent.Notify)
 	if err := stream.SendMsg(message); err != nil {
 		r.codec.awaited.Delete(message)
 		return err

@@ -1,13 +1,15 @@
-package gateway
+package reads
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -57,11 +59,11 @@ type read struct {
 }
 
 // newRead keeps the kinds of a client's calls apart, so that its gets do not wait for its lists.
-func (g *Server) newRead(from shares, to reader, kind, home string) *read {
-	cell, _ := g.config.Caller.Table().Home(home)
+func (s *Server) newRead(from shares, to reader, kind, home string) *read {
+	cell, _ := s.config.Caller.Table().Home(home)
 	return &read{
-		reader: to, server: g, shares: from, path: []string{cell.String(), to.identity, kind + " " + to.connection},
-		window: windowBytes * int(1+g.distances.to(cell)/windowDistance),
+		reader: to, server: s, shares: from, path: []string{cell.String(), to.identity, kind + " " + to.connection},
+		window: windowBytes * int(1+s.distances.to(cell)/windowDistance),
 	}
 }
 
@@ -70,7 +72,7 @@ func (r *read) admit() (*budget.Claim, error) {
 	if r.place = r.shares.calls.Try(budget.Ask{Path: r.path, Least: callBytes}); r.place != nil {
 		return r.place, nil
 	}
-	return nil, failf(kestrelv1.Failure_REFUSED, "this client has as many such reads in progress as its share of the node's memory allows")
+	return nil, failure.New(kestrelv1.Failure_REFUSED, "this client has as many such reads in progress as its share of the node's memory allows")
 }
 
 // within waits for room and calls ask with a bound for its answer, and again with a larger one if
@@ -80,7 +82,7 @@ func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (ne
 	for {
 		claim, err := r.shares.answers.Take(ctx, budget.Ask{Path: r.path, Least: r.cost(least), Most: r.cost(mostAnswerBytes), Window: r.cost(r.window)})
 		if err != nil {
-			return nil, failf(kestrelv1.Failure_REFUSED, "earlier reads, or answers that have not been read, fill this client's share of the node's memory")
+			return nil, failure.New(kestrelv1.Failure_REFUSED, "earlier reads, or answers that have not been read, fill this client's share of the node's memory")
 		}
 		needs, err := ask(r.room(claim))
 		if err == nil && needs == 0 {
@@ -101,24 +103,24 @@ type found struct {
 }
 
 // query reads the cell that serves a home.
-func (g *Server) query(ctx context.Context, home string, query route.CellQuery) (found, error) {
+func (s *Server) query(ctx context.Context, home string, query route.CellQuery) (found, error) {
 	started := time.Now()
-	answer, cell, err := g.config.Caller.QueryHome(ctx, home, query)
+	answer, cell, err := s.config.Caller.QueryHome(ctx, home, query)
 	if err != nil {
-		return found{}, asFailure(err)
+		return found{}, failure.Of(err)
 	}
 	if !query.Stale && cell != 0 {
-		g.distances.observe(cell, g.config.Caller.Leader(cell), time.Since(started))
+		s.distances.observe(cell, s.config.Caller.Leader(cell), time.Since(started))
 	}
 	return found{answer, cell}, nil
 }
 
 // position finds a home's revision and cell. Only the cell that serves the home, under a leader with
 // a majority, answers it.
-func (g *Server) position(ctx context.Context, home string) (found, error) {
+func (s *Server) position(ctx context.Context, home string) (found, error) {
 	query := listQuery(&wire.ListQuery{Prefix: home + "/"})
 	query.MaxBytes = 1
-	return g.query(ctx, home, query)
+	return s.query(ctx, home, query)
 }
 
 func (r *read) record(ctx context.Context, home, key string) (*kestrelv1.Record, *budget.Claim, error) {
@@ -128,7 +130,7 @@ func (r *read) record(ctx context.Context, home, key string) (*kestrelv1.Record,
 		if answer, err = r.server.query(ctx, home, route.CellQuery{Query: query}); err != nil {
 			return 0, err
 		}
-		return int(answer.NeedsBytes), codeError(answer.Code, answer.Detail, key)
+		return int(answer.NeedsBytes), failure.OfCode(answer.Code, answer.Detail, key)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -136,28 +138,25 @@ func (r *read) record(ctx context.Context, home, key string) (*kestrelv1.Record,
 	return publicRecord(answer.Records[0]), claim, nil
 }
 
-// Get implements kestrelv1.OwnershipServer.
-func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
-	defer func(started time.Time) { g.metrics.observe("get", started, err) }(time.Now())
-	g.busy.Add(1)
-	defer g.busy.Add(-1)
-	who := newCaller(ctx, "")
+// Get serves the call of that name in kestrelv1.OwnershipServer.
+func (s *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (*kestrelv1.GetResponse, error) {
+	who := newCaller(ctx)
 	home, err := who.homeToRead(request.Key)
 	if err != nil {
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	}
-	r := g.newRead(g.reads, g.readerOf(ctx, who), "get", home)
+	r := s.newRead(s.reads, s.readerOf(ctx, who), "get", home)
 	place, err := r.admit()
 	if err != nil {
 		return nil, err
 	}
 	defer place.Release()
-	bounded, cancel := bound(ctx)
+	bounded, cancel := inflow.Bound(ctx)
 	defer cancel()
-	if cell, known := g.probed(bounded, request.ProbeCell); known {
+	if cell, known := s.config.KnownCell(bounded, request.ProbeCell); known {
 		// No cell has an empty key, but it says so only as it would answer any read.
-		if _, err := g.config.Caller.QueryCell(bounded, cell, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{}}}); err != nil {
-			return nil, asFailure(err)
+		if _, err := s.config.Caller.QueryCell(bounded, cell, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{}}}); err != nil {
+			return nil, failure.Of(err)
 		}
 		return &kestrelv1.GetResponse{}, nil
 	}
@@ -170,23 +169,15 @@ func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (_ *kes
 	return response, nil
 }
 
-// probed returns the cell that a client has named, if this node knows it.
-func (g *Server) probed(ctx context.Context, public uint64) (cell group.ID, known bool) {
-	if public == 0 {
-		return 0, false
-	}
-	mark, err := g.incarnation(ctx)
-	cell, own := mark.cell(public)
-	return cell, err == nil && own && cell.IsCell() && g.knows(cell)
-}
-
-// get is Get for an Operate stream, which has a budget of its own for results that wait.
-func (g *Server) get(who caller, key string, deadline time.Time, finish finisher) error {
+// StartGet is Get for a stream of operations, which has a budget of its own for results that wait. Unless it
+// returns an error, it calls finish once by the deadline.
+func (s *Server) StartGet(identity auth.Identity, connection, key string, deadline time.Time, finish func(*kestrelv1.Record, error)) error {
+	who := caller{Identity: identity, name: identity.String(), connection: connection}
 	home, err := who.homeToRead(key)
 	if err != nil {
 		return err
 	}
-	r := g.newRead(g.reads, reader{identity: who.name, connection: who.connection}, "get", home)
+	r := s.newRead(s.reads, reader{identity: who.name, connection: who.connection}, "get", home)
 	place, err := r.admit()
 	if err != nil {
 		return err
@@ -200,7 +191,7 @@ func (g *Server) get(who caller, key string, deadline time.Time, finish finisher
 			r.park(record, claim)
 			defer claim.Release()
 		}
-		finish(&kestrelv1.OperationResult{Record: record}, err)
+		finish(record, err)
 	}()
 	return nil
 }
@@ -212,38 +203,24 @@ func publicRecord(r *wire.Record) *kestrelv1.Record {
 	}
 }
 
-// Locate implements kestrelv1.OwnershipServer.
-func (g *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (*kestrelv1.LocateResponse, error) {
-	who := newCaller(ctx, "")
+// Locate serves the call of that name in kestrelv1.OwnershipServer.
+func (s *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (*kestrelv1.LocateResponse, error) {
+	who := newCaller(ctx)
 	home, err := who.homeToRead(request.Key)
 	if err != nil {
-		return nil, asFailure(err)
+		return nil, failure.Of(err)
 	}
-	place, err := g.newRead(g.reads, g.readerOf(ctx, who), "get", home).admit()
+	place, err := s.newRead(s.reads, s.readerOf(ctx, who), "get", home).admit()
 	if err != nil {
 		return nil, err
 	}
 	defer place.Release()
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
-	answer, err := g.position(ctx, home)
+	answer, err := s.position(ctx, home)
 	if err != nil {
 		return nil, err
 	}
-	voters, _ := g.config.Caller.Table().Voters(answer.cell)
-	return &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: g.config.Caller.Leader(answer.cell), Voters: voters}, nil
-}
-
-// prefixHome checks a prefix and returns the home that it lies in, or "" if it has no slash.
-func (c caller) prefixHome(prefix string) (string, error) {
-	if len(prefix) > limits.KeyBytes {
-		return "", invalidf("prefix is %d bytes; the limit is %d", len(prefix), limits.KeyBytes)
-	}
-	home, _, inHome := strings.Cut(prefix, "/")
-	if !inHome {
-		return "", c.MayListHomes(prefix)
-	} else if home == "" {
-		return "", invalidf("prefix %q names no home", prefix)
-	}
-	return home, c.MayReadKey(prefix)
+	voters, _ := s.config.Caller.Table().Voters(answer.cell)
+	return &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: s.config.Caller.Leader(answer.cell), Voters: voters}, nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package gateway
+package standbys
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -58,6 +59,8 @@ type census struct {
 	at, ledAt time.Time
 	// resting says that the cell need only be asked in its turn.
 	resting bool
+	// starved says that its leader was short of processor time.
+	starved bool
 	// The cell is led in one region, and then in the one that succeeds it.
 	leads, succeeds string
 	voters          []string
@@ -70,17 +73,15 @@ type census struct {
 // waits reports whether a pool has records that need an heir.
 func waits(pool *wire.Stats_Pool) bool { return pool.Orphans > 0 || len(pool.Waiting) > 0 }
 
-// surveyor plans the standbys of the pool members that report to it, normally a whole region's.
+// Surveyor plans the standbys of the pool members that report to it, normally a whole region's.
 // One node asks the cells so that each of hundreds need not, and sees enough members to deal the
 // cells out evenly. Its state is soft: members bring their plans to the next surveyor.
-type surveyor struct {
+type Surveyor struct {
 	config  Config
 	began   time.Time
-	arrival signal
+	arrival sleep.Signal
 	// awaited holds the cells that have been asked and have yet to answer.
 	awaited sync.Map
-	// starved has what each cell last said of its leader's processor time.
-	starved sync.Map
 
 	mu      sync.Mutex
 	members map[uint64]*enrolment
@@ -93,12 +94,13 @@ type surveyor struct {
 	turnAt    time.Time
 }
 
-func newSurveyor(config Config) *surveyor {
-	return &surveyor{config: config, began: time.Now(), arrival: newSignal(), members: map[uint64]*enrolment{}, cells: map[group.ID]census{}}
+// NewSurveyor returns one without members. Run must run beside it.
+func NewSurveyor(config Config) *Surveyor {
+	return &Surveyor{config: config, began: time.Now(), arrival: sleep.NewSignal(), members: map[uint64]*enrolment{}, cells: map[group.ID]census{}}
 }
 
-// enrol takes a node's report, and answers with the plans that the node does not have.
-func (v *surveyor) enrol(site string, members []*wire.PoolMember) {
+// Enrol takes a node's report, and answers with the plans that the node does not have.
+func (v *Surveyor) Enrol(site string, members []*wire.PoolMember) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := time.Now()
@@ -114,29 +116,30 @@ func (v *surveyor) enrol(site string, members []*wire.PoolMember) {
 		if member.Plan == nil {
 			continue
 		}
-		e, followed := v.members[member.Plan.Session], decodePlan(member.Plan)
+		e, followed := v.members[member.Plan.Session], DecodePlan(member.Plan)
 		if e == nil {
 			e = &enrolment{promises: standby.Promises{}}
 			v.members[member.Plan.Session] = e
-			v.arrival.notify()
+			v.arrival.Notify()
 			if len(followed) > 0 {
 				e.plan = followed
 				if first {
-					v.planFrom = now.Add(reportPeriod + upkeepPeriod)
+					v.planFrom = now.Add(reportPeriod + Tick)
 				}
 			}
 		}
 		e.PoolMember, e.site, e.seenAt = member, site, now
 		if e.plan != nil && !maps.Equal(e.plan, followed) {
-			answer.Plans = append(answer.Plans, encodePlan(member.Plan.Session, e.plan))
+			answer.Plans = append(answer.Plans, EncodePlan(member.Plan.Session, e.plan))
 		}
 	}
 	if now.Sub(v.heardAt) < blindAfter {
-		sendMessage(v.config.Network, site, answer)
+		Send(v.config.Network, site, answer)
 	}
 }
 
-func (v *surveyor) run(ctx context.Context) {
+// Run surveys and plans until ctx ends. Without members it sets no timer.
+func (v *Surveyor) Run(ctx context.Context) {
 	var again <-chan time.Time
 	for {
 		select {
@@ -160,7 +163,7 @@ func (v *surveyor) run(ctx context.Context) {
 }
 
 // scope drops the members that have gone, and returns the cells that the others could stand by with.
-func (v *surveyor) scope(now time.Time) []group.ID {
+func (v *Surveyor) scope(now time.Time) []group.ID {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	maps.DeleteFunc(v.members, func(_ uint64, e *enrolment) bool { return now.Sub(e.seenAt) > enrolmentLasts })
@@ -172,7 +175,7 @@ func (v *surveyor) scope(now time.Time) []group.ID {
 }
 
 // due picks, from cells in rising order, those that are not resting and those whose turn it is.
-func (v *surveyor) due(cells []group.ID, now time.Time) (due []group.ID) {
+func (v *Surveyor) due(cells []group.ID, now time.Time) (due []group.ID) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	var resting []group.ID
@@ -195,7 +198,7 @@ func (v *surveyor) due(cells []group.ID, now time.Time) (due []group.ID) {
 }
 
 // survey asks the nearest replica of each cell for its pools. A late answer serves the next plan.
-func (v *surveyor) survey(cells []group.ID) {
+func (v *Surveyor) survey(cells []group.ID) {
 	answers := make(chan struct{}, len(cells))
 	// A cell that is slow to answer is not asked again meanwhile.
 	cells = slices.DeleteFunc(cells, func(cell group.ID) bool {
@@ -215,8 +218,7 @@ func (v *surveyor) survey(cells []group.ID) {
 				return
 			}
 			if answer, err := response.Answer(); err == nil {
-				v.starved.Store(cell, response.Starved)
-				v.record(cell, answer.GetStats(), response.Leader != "")
+				v.record(cell, answer.GetStats(), response)
 			}
 		})
 	}
@@ -231,7 +233,7 @@ func (v *surveyor) survey(cells []group.ID) {
 }
 
 // owedRegions lists the regions of the members to which records fail back. That is this one, unless some had to open elsewhere.
-func (v *surveyor) owedRegions() []string {
+func (v *Surveyor) owedRegions() []string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	fleet, regions := v.config.Topology(), map[string]bool{}
@@ -244,7 +246,7 @@ func (v *surveyor) owedRegions() []string {
 }
 
 // prefixesFor lists the prefixes by which a cell must tell its waiting lots apart, if it had any when last asked.
-func (v *surveyor) prefixesFor(cell group.ID) []string {
+func (v *Surveyor) prefixesFor(cell group.ID) []string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	c, prefixes := v.cells[cell], map[string]bool{}
@@ -264,15 +266,15 @@ func (v *surveyor) prefixesFor(cell group.ID) []string {
 func (c census) waits() bool { return slices.ContainsFunc(slices.Collect(maps.Values(c.pools)), waits) }
 
 // place adds to a census where the cell's voters are now.
-func (v *surveyor) place(cell group.ID, c census) census {
+func (v *Surveyor) place(cell group.ID, c census) census {
 	c.voters, _ = v.config.Caller.Table().Voters(cell)
 	c.leads, c.succeeds = placement.Succession(v.config.Topology(), c.voters)
 	return c
 }
 
-func (v *surveyor) record(cell group.ID, stats *wire.Stats, led bool) {
+func (v *Surveyor) record(cell group.ID, stats *wire.Stats, response route.Response) {
 	fleet, now := v.config.Topology(), time.Now()
-	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes(), owed: stats.GetOwed(), at: now}
+	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes(), owed: stats.GetOwed(), at: now, starved: response.Starved}
 	for _, pool := range stats.GetPools() {
 		c.pools[pool.Name] = pool
 	}
@@ -286,7 +288,8 @@ func (v *surveyor) record(cell group.ID, stats *wire.Stats, led bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	last := v.cells[cell]
-	if c.before, c.ledAt = last.pools, last.ledAt; led {
+	c.before, c.ledAt = last.pools, last.ledAt
+	if response.Leader != "" {
 		c.ledAt = now
 	}
 	if !slices.Contains(near, here) {

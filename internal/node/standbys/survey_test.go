@@ -1,4 +1,4 @@
-package gateway
+package standbys
 
 import (
 	"fmt"
@@ -17,21 +17,16 @@ import (
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/net/route"
-	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/net/route/routetest"
 	"example.com/kestrel/internal/wire"
 )
 
 func newSurveyConfig(t testing.TB, fleet *topology.Topology, site string) Config {
-	table, hub := route.NewTable(), transporttest.NewHub()
-	t.Cleanup(hub.Close)
-	for _, g := range placement.Genesis(fleet) {
-		table.Learn(g.ID, g.Voters, 0)
-	}
-	config := Config{Site: site, Network: hub.Join(site), Topology: func() *topology.Topology { return fleet }}
-	config.Caller = route.NewCaller(route.Config{Site: site, Network: config.Network, Topology: config.Topology, Table: table})
-	t.Cleanup(config.Caller.Close)
-	return config
+	caller, network := routetest.Alone(t, fleet, site)
+	return Config{Site: site, Network: network, Caller: caller, Topology: func() *topology.Topology { return fleet }}
 }
+
+var led, leaderless = route.Response{Reply: &wire.Reply{Leader: "r0-s0"}}, route.Response{Reply: &wire.Reply{}}
 
 // provided is the account of a cell of r0, whose heirs are in some regions.
 func provided(regions ...string) *wire.Stats {
@@ -44,11 +39,11 @@ func provided(regions ...string) *wire.Stats {
 
 func TestAFarRegionFindsRecordsWithoutAnHeir(t *testing.T) {
 	for _, sites := range []int{60, 600} {
-		v, now := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, sites), "r4-s0")), time.Now()
+		v, now := NewSurveyor(newSurveyConfig(t, topologytest.Reference(5, sites), "r4-s0")), time.Now()
 		v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r4-s0", seenAt: now}
 		cells := v.scope(now)
 		for _, cell := range v.due(cells, now) {
-			v.record(cell, &wire.Stats{}, true)
+			v.record(cell, &wire.Stats{}, led)
 		}
 		var asked []group.ID
 		for wait := surveyPeriod; wait <= restPeriod; wait += surveyPeriod {
@@ -59,10 +54,10 @@ func TestAFarRegionFindsRecordsWithoutAnHeir(t *testing.T) {
 		require.Subset(t, asked, cells)
 
 		lot := []*wire.Stats_Lots{{Size: 1, Count: 1}}
-		v.record(group.Cell(1, 1), provided("r1", "r2"), true)
-		v.record(group.Cell(1, 1), &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool", Orphans: 1, Waiting: lot}}}, true)
-		v.record(group.Cell(1, 2), &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "other", Orphans: 1, Waiting: lot}}}, true)
-		v.record(group.Cell(1, 3), provided("r1", "r2"), true)
+		v.record(group.Cell(1, 1), provided("r1", "r2"), led)
+		v.record(group.Cell(1, 1), &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool", Orphans: 1, Waiting: lot}}}, led)
+		v.record(group.Cell(1, 2), &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "other", Orphans: 1, Waiting: lot}}}, led)
+		v.record(group.Cell(1, 3), provided("r1", "r2"), led)
 		v.replan(cells)
 		require.Equal(t, standby.Plan{group.Cell(1, 1): 10}, v.members[1].plan)
 	}
@@ -70,10 +65,10 @@ func TestAFarRegionFindsRecordsWithoutAnHeir(t *testing.T) {
 
 func TestAFarRegionLetsNearerOnesReplaceLostHeirsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		v, cell := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
+		v, cell := NewSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
 		v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r4-s0"}
 		standsBy := func(stats *wire.Stats) bool {
-			v.record(cell, stats, true)
+			v.record(cell, stats, led)
 			v.replan(v.config.Caller.Table().Cells())
 			return v.members[1].plan[cell] > 0
 		}
@@ -91,7 +86,7 @@ func BenchmarkSurveyor(b *testing.B) {
 		b.Run(fmt.Sprint(5*sites, " sites"), func(b *testing.B) {
 			fleet := topologytest.Reference(5, sites)
 			fleet.Settings.SitesPerCell = 5
-			v := newSurveyor(newSurveyConfig(b, fleet, "r1-s0"))
+			v := NewSurveyor(newSurveyConfig(b, fleet, "r1-s0"))
 			for _, cell := range placement.Genesis(fleet) {
 				leads, succeeds := placement.Succession(fleet, cell.Voters)
 				stats := new(wire.Stats)
@@ -106,7 +101,7 @@ func BenchmarkSurveyor(b *testing.B) {
 						}
 					}
 				}
-				v.record(cell.ID, stats, true)
+				v.record(cell.ID, stats, led)
 			}
 			cells := v.config.Caller.Table().Cells()
 			v.replan(cells)
@@ -127,20 +122,20 @@ func BenchmarkSurveyor(b *testing.B) {
 func TestADeadCellsLastWordOfADrainKeepsNobodyOutOfThePlans(t *testing.T) {
 	for _, survivorAnswers := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			v := newSurveyor(newSurveyConfig(t, topologytest.Reference(3, 3), "r0-s0"))
+			v := NewSurveyor(newSurveyConfig(t, topologytest.Reference(3, 3), "r0-s0"))
 			dead, healthy := group.Cell(1, 1), group.Cell(2, 1)
 			v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r0-s0"}
 			draining := &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool", Rooms: []*wire.Stats_Pool_Room{{Session: 1, Draining: true}}}}}
 			orphans := &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool", Records: 8, Waiting: []*wire.Stats_Lots{{Size: 8, Count: 1}}}}}
 			plan := func() int {
-				v.record(healthy, orphans, true)
+				v.record(healthy, orphans, led)
 				v.replan([]group.ID{dead, healthy})
 				return v.members[1].plan[healthy]
 			}
-			v.record(dead, draining, true)
+			v.record(dead, draining, led)
 			require.Zero(t, plan())
 			if time.Sleep(drainsLast); survivorAnswers {
-				v.record(dead, draining, false)
+				v.record(dead, draining, leaderless)
 			}
 			require.GreaterOrEqual(t, plan(), 8)
 		})
@@ -150,24 +145,24 @@ func TestADeadCellsLastWordOfADrainKeepsNobodyOutOfThePlans(t *testing.T) {
 func TestALargeRegionWithLateSurveyorsDoesNotSurveyFromEveryNode(t *testing.T) {
 	for sites, wantSolo := range map[int]bool{crowdedRegion: true, 200: false} {
 		fleet := topologytest.Reference(3, sites)
-		g, waited := &Server{config: newSurveyConfig(t, fleet, "r0-s5")}, time.Duration(0)
-		for choice := 0; waited < standInFor && g.reporter.surveyor != g.config.Site; choice++ {
-			g.reporter.choose(g, choice, time.Now())
-			waited += g.reporter.patience
+		r, waited := NewReporter(newSurveyConfig(t, fleet, "r0-s5")), time.Duration(0)
+		for choice := 0; waited < standInFor && r.surveyor != r.config.Site; choice++ {
+			r.choose(choice, time.Now())
+			waited += r.patience
 		}
-		require.Equal(t, wantSolo, g.reporter.surveyor == g.config.Site, "%d sites", sites)
-		require.Less(t, g.reporter.choice, 7)
+		require.Equal(t, wantSolo, r.surveyor == r.config.Site, "%d sites", sites)
+		require.Less(t, r.choice, 7)
 	}
 }
 
 func TestALargePoolLeavesNewRecordsToTheirSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		v, cell := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
+		v, cell := NewSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
 		for session := range uint64(60) {
 			v.members[session] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: fmt.Sprint("r4-s", session)}
 		}
 		heirs := func() (count int) {
-			v.record(cell, provided("r0"), true)
+			v.record(cell, provided("r0"), led)
 			v.replan(v.config.Caller.Table().Cells())
 			for _, e := range v.members {
 				count += min(e.plan[cell], 1)
@@ -182,11 +177,11 @@ func TestALargePoolLeavesNewRecordsToTheirSuccessor(t *testing.T) {
 
 func TestASecondSurveyorGivesItsFewMembersNoMoreCells(t *testing.T) {
 	fleet := topologytest.Reference(5, 200)
-	first, second := newSurveyor(newSurveyConfig(t, fleet, "r1-s0")), newSurveyor(newSurveyConfig(t, fleet, "r1-s1"))
+	first, second := NewSurveyor(newSurveyConfig(t, fleet, "r1-s0")), NewSurveyor(newSurveyConfig(t, fleet, "r1-s1"))
 	for session := range uint64(200) {
 		first.members[session] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 6500}, site: fmt.Sprint("r1-s", session)}
 	}
-	survey := func(v *surveyor) {
+	survey := func(v *Surveyor) {
 		for _, cell := range placement.Genesis(fleet) {
 			here := &wire.Stats_Pool_Share{Region: "r1"}
 			for _, e := range first.members {
@@ -197,7 +192,7 @@ func TestASecondSurveyorGivesItsFewMembersNoMoreCells(t *testing.T) {
 			if _, succeeds := placement.Succession(fleet, cell.Voters); succeeds != "r1" {
 				pool.Shares = append(pool.Shares, &wire.Stats_Pool_Share{Region: succeeds, Room: 40000, Heirs: 20})
 			}
-			v.record(cell.ID, &wire.Stats{Pools: []*wire.Stats_Pool{pool}}, true)
+			v.record(cell.ID, &wire.Stats{Pools: []*wire.Stats_Pool{pool}}, led)
 		}
 		v.replan(v.config.Caller.Table().Cells())
 	}

@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"cmp"
@@ -14,8 +14,11 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // A feed keeps nothing for its consumer: it reads the next page once the last one has left. Each home first catches up by
@@ -37,11 +40,11 @@ type feed struct {
 	stream *sharedStream
 	// id keeps the feed's shares of memory apart from those of others on its connection.
 	id, prefix string
-	mark       incarnation
+	mark       uint32
 	end        context.CancelCauseFunc
 	running    sync.WaitGroup
 	// caughtUp hears when no home is behind any more.
-	caughtUp signal
+	caughtUp sleep.Signal
 	// homes, and how many of the root's have been looked at, belong to the call's goroutine.
 	homes     map[string]bool
 	rootHomes int
@@ -65,18 +68,20 @@ func (s *sharedStream) SendMsg(message any) error {
 	return s.ServerStream.SendMsg(message)
 }
 
-// Feed implements kestrelv1.OwnershipServer.
-func (g *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership_FeedServer) error {
+// Feed serves the call of that name in kestrelv1.OwnershipServer.
+func (s *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership_FeedServer) error {
 	ctx, end := context.WithCancelCause(stream.Context())
-	who := newCaller(ctx, "")
+	who := newCaller(ctx)
 	f := &feed{
-		server: g, who: who, reader: g.readerOf(ctx, who), stream: &sharedStream{ServerStream: stream}, id: rand.Text(), end: end,
-		caughtUp: newSignal(), homes: map[string]bool{}, behind: map[string]error{}, joining: map[group.ID][]*fedHome{},
+		server: s, who: who, reader: s.readerOf(ctx, who), stream: &sharedStream{ServerStream: stream}, id: rand.Text(), end: end,
+		caughtUp: sleep.NewSignal(), homes: map[string]bool{}, behind: map[string]error{}, joining: map[group.ID][]*fedHome{},
 	}
-	defer context.AfterFunc(g.leaving, func() { end(failf(kestrelv1.Failure_REFUSED, "this node is stopping; resume the feed on another")) })()
+	defer context.AfterFunc(s.config.Leaving, func() {
+		end(failure.New(kestrelv1.Failure_REFUSED, "this node is stopping; resume the feed on another"))
+	})()
 	end(f.run(ctx, request))
 	f.running.Wait()
-	return asFailure(context.Cause(ctx))
+	return failure.Of(context.Cause(ctx))
 }
 
 func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) error {
@@ -86,7 +91,7 @@ func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) error {
 	}
 	place := f.server.watches.calls.Try(budget.Ask{Path: []string{"feeds", f.who.name, f.id}, Least: int64(2*callBytes + len(homes)*fedHomeBytes)})
 	if place == nil {
-		return failf(kestrelv1.Failure_REFUSED, "this client has as many feeds as its share of the node's memory allows")
+		return failure.New(kestrelv1.Failure_REFUSED, "this client has as many feeds as its share of the node's memory allows")
 	}
 	defer place.Release()
 	f.start(ctx, homes)
@@ -110,21 +115,21 @@ func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) error {
 // open checks a request, and returns the homes that it covers now.
 func (f *feed) open(ctx context.Context, request *kestrelv1.FeedRequest) (_ []*fedHome, err error) {
 	if f.prefix, err = limits.CanonicalPrefix(request.Prefix); err != nil {
-		return nil, checkInput(err)
+		return nil, failure.OfInput(err)
 	}
 	first := limits.FirstHome(f.prefix)
 	names, _ := limits.Opens(f.prefix, first)
 	if err := f.who.MayReadKey(cmp.Or(first, "*") + "/" + names); err != nil {
 		return nil, err
 	}
-	ctx, cancel := bound(ctx)
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
-	if f.mark, err = f.server.incarnation(ctx); err != nil {
+	if f.mark, err = f.server.config.Incarnation(ctx); err != nil {
 		return nil, err
 	}
 	for home := range request.Cursor {
 		if !f.covers(home) {
-			return nil, invalidf("the cursor has home %q, which is not under the prefix", home)
+			return nil, failure.Invalid("the cursor has home %q, which is not under the prefix", home)
 		}
 	}
 	homes, err := f.existing(ctx, first)
@@ -218,7 +223,7 @@ func (f *feed) report() error {
 	if err := f.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{status}}); err != nil || !stuck {
 		return err
 	}
-	return failf(kestrelv1.Failure_REFUSED, "this node can read none of the feed's homes: %v", obstacle)
+	return failure.New(kestrelv1.Failure_REFUSED, "this node can read none of the feed's homes: %v", obstacle)
 }
 
 // read gives each kind of the feed's reads its own share of a cell's memory, so that new changes do not wait behind old ones.

@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"
@@ -6,11 +6,13 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/wire"
 )
 
 // follow has a home keep its history, unless its position says that it does. It returns a revision from which that holds.
-func (g *Server) follow(ctx context.Context, home string, position found) (revision uint64, err error) {
+func (s *Server) follow(ctx context.Context, home string, position found) (revision uint64, err error) {
 	if position.Followed {
 		return position.Position, nil
 	}
@@ -19,38 +21,38 @@ func (g *Server) follow(ctx context.Context, home string, position found) (revis
 	op.Deadline, _ = ctx.Deadline()
 	op.Done = func(_ group.ID, result *wire.Result, err error) {
 		revision = result.GetCount()
-		done <- resultError(result, err, home)
+		done <- failure.OfResult(result, err, home)
 	}
-	g.config.Caller.Submit(op)
+	s.config.Caller.Submit(op)
 	err = <-done
 	return revision, err
 }
 
 // events reads the next changes from the nearest replica, which waits for a while if there are none. Those that
 // are no longer in its memory come from whichever site has kept them.
-func (g *Server) events(ctx context.Context, home string, query *wire.WatchQuery, maxBytes int, wait time.Duration) (found, error) {
-	ctx, cancel := bound(ctx)
+func (s *Server) events(ctx context.Context, home string, query *wire.WatchQuery, maxBytes int, wait time.Duration) (found, error) {
+	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	recent := &wire.Query{Kind: &wire.Query_Watch{Watch: query}, MaxBytes: uint32(maxBytes)}
-	answer, err := g.query(ctx, home, route.CellQuery{Query: recent, Stale: true, Wait: wait})
+	answer, err := s.query(ctx, home, route.CellQuery{Query: recent, Stale: true, Wait: wait})
 	if err != nil {
 		return found{}, err
 	}
 	if answer.Code != wire.Code_COMPACTED {
-		return answer, codeError(answer.Code, answer.Detail, query.Prefix)
+		return answer, failure.OfCode(answer.Code, answer.Detail, query.Prefix)
 	}
 	for {
-		if last, known := g.keepers.latest.Load(home); known {
-			if page := g.readKeeper(ctx, last.(keeper), query, maxBytes); page != nil {
+		if last, known := s.keepers.latest.Load(home); known {
+			if page := s.readKeeper(ctx, last.(keeper), query, maxBytes); page != nil {
 				page.More = true
 				return found{page, answer.cell}, nil
 			}
 		}
-		next, err := g.findKeeper(ctx, answer.cell, query)
+		next, err := s.findKeeper(ctx, answer.cell, query)
 		if err != nil {
-			g.keepers.latest.Delete(home)
+			s.keepers.latest.Delete(home)
 			return found{}, err
 		}
-		g.keepers.latest.Store(home, next)
+		s.keepers.latest.Store(home, next)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package standbys
 
 import (
 	"maps"
@@ -45,7 +45,7 @@ func reaches(prefix string, homes []*wire.HomeState) bool {
 }
 
 // teams sorts the members by pool and by team.
-func (v *surveyor) teams() map[string]map[string]*team {
+func (v *Surveyor) teams() map[string]map[string]*team {
 	fleet := v.config.Topology()
 	region, _ := fleet.Region(fleet.RegionOf(v.config.Site))
 	places := map[string]int{}
@@ -93,7 +93,7 @@ func (v *surveyor) teams() map[string]map[string]*team {
 }
 
 // replan works out every pool's plans and sends those that have changed.
-func (v *surveyor) replan(cells []group.ID) {
+func (v *Surveyor) replan(cells []group.ID) {
 	v.mu.Lock()
 	if time.Now().Before(v.planFrom) {
 		v.mu.Unlock()
@@ -153,18 +153,15 @@ func othersOffer(pool *wire.Stats_Pool, region string, own int) (heirs, room int
 
 // demand sums up a cell's account of a pool, and notes in members what each holds there. A member
 // that is being drained is taken out, so that its plan stays as it is.
-func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint64]*standby.Member) standby.Demand {
+func (v *Surveyor) demand(cell group.ID, c census, name string, members map[uint64]*standby.Member) standby.Demand {
 	fleet, pool := v.config.Topology(), c.pools[name]
 	d := standby.Demand{
 		Cell: cell, Region: c.leads, Voters: c.voters, Planner: fleet.RegionOf(v.config.Site),
-		Records: int(pool.GetRecords()), Largest: int(pool.GetLargest()),
+		Records: int(pool.GetRecords()), Largest: int(pool.GetLargest()), Slow: c.starved,
 		LeftToNearer: c.at.Sub(c.providedAt[name]) < nearerFirst,
 	}
 	// A pool of this size most likely has members in the nearer regions too, which have yet to hear of new records.
 	d.LeftToNearer = d.LeftToNearer || len(members) > crowdedRegion && c.at.Sub(c.filledAt[name]) < nearerFirst
-	if starved, answered := v.starved.Load(cell); answered {
-		d.Slow = starved.(bool)
-	}
 	switch d.Planner {
 	case c.leads:
 		d.Role = standby.Leads
@@ -240,17 +237,17 @@ func needsHelp(cell group.ID, pool, before *wire.Stats_Pool, rooms []int, member
 	return lacking > 0 || wasDue > 0 && due >= wasDue
 }
 
-func (v *surveyor) publish(members []standby.Member, plans []standby.Plan) {
+func (v *Surveyor) publish(members []standby.Member, plans []standby.Plan) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	changed := map[string][]*wire.StandbyPlan{}
 	for i, member := range members {
 		if e := v.members[member.Session]; e != nil && (e.plan == nil || !maps.Equal(e.plan, plans[i])) {
 			e.plan = plans[i]
-			changed[e.site] = append(changed[e.site], encodePlan(member.Session, e.plan))
+			changed[e.site] = append(changed[e.site], EncodePlan(member.Session, e.plan))
 		}
 	}
 	for site, plans := range changed {
-		sendMessage(v.config.Network, site, &wire.StandbyMessage{FromSurveyor: true, Plans: plans})
+		Send(v.config.Network, site, &wire.StandbyMessage{FromSurveyor: true, Plans: plans})
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"testing"
@@ -21,15 +21,15 @@ func TestCompanyLastsAWhile(t *testing.T) {
 }
 
 func TestCrowdIsPacedOnlyInCompany(t *testing.T) {
-	g := &Server{}
-	r := &read{reader: reader{connection: "crowd"}, server: g, shares: shares{calls: budget.NewTree(1 << 30)}, path: []string{"crowd"}}
+	s := &Server{}
+	r := &read{reader: reader{connection: "crowd"}, server: s, shares: shares{calls: budget.NewTree(1 << 30)}, path: []string{"crowd"}}
 	for range crowdCalls + 1 {
 		_, err := r.admit()
 		require.NoError(t, err)
 	}
 	r.book(time.Hour)
 	require.Zero(t, r.book(time.Hour))
-	g.company.call("neighbour", time.Now().Add(time.Hour))
+	s.company.call("neighbour", time.Now().Add(time.Hour))
 	r.book(time.Hour)
 	require.Positive(t, r.book(time.Hour))
 }

@@ -1,4 +1,4 @@
-package gateway
+package reads
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
@@ -44,15 +45,15 @@ func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
 		return nil, err
 	}
 	if position == "" {
-		h.at.Incarnation, h.at.InSnapshot, h.fromNow = uint32(f.mark), true, fromNow
+		h.at.Incarnation, h.at.InSnapshot, h.fromNow = f.mark, true, fromNow
 		return h, nil
 	}
 	encoded, err := base64.RawURLEncoding.DecodeString(position)
 	if err != nil || h.at.UnmarshalVT(encoded) != nil || h.position() != position {
-		return nil, invalidf("the cursor's position for home %q is damaged, or is of another home or prefix", name)
+		return nil, failure.Invalid("the cursor's position for home %q is damaged, or is of another home or prefix", name)
 	}
-	if incarnation(h.at.Incarnation) != f.mark {
-		return nil, failf(kestrelv1.Failure_COMPACTED, "the cursor is of another cluster, or of one that this one has replaced")
+	if h.at.Incarnation != f.mark {
+		return nil, failure.New(kestrelv1.Failure_COMPACTED, "the cursor is of another cluster, or of one that this one has replaced")
 	}
 	h.told = h.at.Revision
 	return h, nil
@@ -79,7 +80,7 @@ func (h *fedHome) catchUp(ctx context.Context) {
 			h.feed.join(ctx, cell, h)
 			return
 		}
-		if reason := asFailure(err).detail.Reason; reason != kestrelv1.Failure_REFUSED && reason != kestrelv1.Failure_UNKNOWN {
+		if reason := failure.Of(err).Detail.Reason; reason != kestrelv1.Failure_REFUSED && reason != kestrelv1.Failure_UNKNOWN {
 			h.feed.end(err)
 			return
 		}
@@ -117,7 +118,7 @@ func (h *fedHome) begin(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	if reached := max(h.at.Revision, h.at.ListedAt); reached > now.Position {
-		return 0, failf(kestrelv1.Failure_COMPACTED, "home %q has reached only revision %d, and the cursor is at %d", h.name, now.Position, reached)
+		return 0, failure.New(kestrelv1.Failure_COMPACTED, "home %q has reached only revision %d, and the cursor is at %d", h.name, now.Position, reached)
 	}
 	present, err := h.feed.server.follow(ctx, h.name, now)
 	if err != nil || !h.fromNow {
