@@ -1597,7 +1597,7 @@ type AcquireRequest struct {
 	// Unique within the session, and needed with `queue`. With zero, the node chooses one, and itself
 	// cancels the acquire if it cannot report the outcome. If the session is opened again before it has
 	// written or renewed after the answer, that may have been lost: the lease is then REVOKED, and
-	// the record is free a TTL later.
+	// the record is free 11.4 s later.
 	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Fail with NOT_FOUND rather than create the record. If it is deleted while the request is
 	// queued, a REVOKED event names its key, and the request is over.
