@@ -29,12 +29,12 @@ func (s *spare) encode(answer *wire.Answer) []byte {
 	return wire.EncodeInto(buffer[:size], answer)
 }
 
-// Recycle implements replica.Recycling.
+// Recycle implements serving.Recycling.
 func (s *State) Recycle(answer []byte) {
 	if cap(answer) > max(cap(s.spare.answer), recycledBytes) {
 		s.spare.answer = answer
 	}
 }
 
-// Rest implements replica.Recycling.
+// Rest implements serving.Recycling.
 func (s *State) Rest() { s.spare = spare{} }

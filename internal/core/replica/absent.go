@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"example.com/kestrel/internal/core/replica/serving"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/wire"
 )
@@ -29,7 +30,7 @@ func (r *Replica) TellOfLost(site string, lost []string) {
 	if nearestLost > nearest {
 		return
 	}
-	reply := r.newReply(caller{site: site, id: stream.NoticeID, membersIndex: r.membership.Index}, wire.Reply_OK, nil)
+	reply := r.newReply(serving.Caller{Site: site, ID: stream.NoticeID, MembersIndex: r.membership.Index}, wire.Reply_OK, nil)
 	reply.Status = r.Status()
 	reply.Resubscribe = true
 	r.Network.Reply(site, PathRequest, reply)

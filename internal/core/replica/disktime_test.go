@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/wire"
 )
@@ -19,9 +18,8 @@ const (
 
 // bare is a replica with no Raft, whose disk finishes no write.
 func bare(site string) *Replica {
-	r := &Replica{Config: Config{Site: site}, writer: raftlog.NewWriter(func(raftlog.Write, func()) {})}
-	r.detector = detector.New(site, r.writer)
-	r.SetTime(time.Minute)
+	r := &Replica{Config: Config{Site: site, Disk: &loner{}}}
+	r.assemble(&wire.Identity{}, time.Minute)
 	return r
 }
 

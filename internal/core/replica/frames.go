@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/kestrel/internal/core/replica/replication"
+	"example.com/kestrel/internal/core/replica/serving"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/wire"
 )
@@ -52,7 +54,7 @@ func (r *Replica) tooBusyFor(size int) bool {
 	return r.proposals.bytes > limit || !r.hasRoomFor(size)
 }
 
-func (r *Replica) onFrame(c caller, frame *wire.Request) {
+func (r *Replica) onFrame(c serving.Caller, frame *wire.Request) {
 	var inlet *stream.Inlet
 	if r.role == raft.StateLeader {
 		inlet = r.streams.Take(frame, r.identity.Term, r.now)
@@ -61,18 +63,18 @@ func (r *Replica) onFrame(c caller, frame *wire.Request) {
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 		return
 	}
-	r.countWriter(cmp.Or(c.origin, c.site), frame.Command)
+	r.countWriter(cmp.Or(c.Origin, c.Site), frame.Command)
 	r.awaitBeat()
 	hungry, bytes, arrivedAt := frame.Hungry, len(frame.Command), r.now
 	p := r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
-		r.streams.Finish(inlet, c.sequence, hungry, outcome == wire.Reply_OK)
+		r.streams.Finish(inlet, c.Sequence, hungry, outcome == wire.Reply_OK)
 		if outcome == wire.Reply_OK {
 			r.streams.budget.Observe(bytes, hungry, arrivedAt, r.now, r.steering.quorumRoundTrip)
 		}
 		r.reply(c, outcome, answer)
 	})
 	p.inlet, p.patient = inlet, frame.Patient
-	p.copied = copiesOf(c.site, frame)
+	p.copied = replication.CopiesOf(c.Site, frame)
 }
 
 // strayFrame reports whether a proposal is a frame that can no longer follow those before it. A
@@ -82,16 +84,16 @@ func (r *Replica) strayFrame(p *proposal) bool {
 }
 
 // noteAsker remembers a site that is in doubt about the leader.
-func (r *Replica) noteAsker(c caller) {
-	if c.id != stream.NoticeID && c.sequence == 0 && c.progress == 0 {
+func (r *Replica) noteAsker(c serving.Caller) {
+	if c.ID != stream.NoticeID && c.Sequence == 0 && c.Progress == 0 {
 		return
 	}
 	s := &r.streams
-	i := slices.IndexFunc(s.askers, func(a asker) bool { return a.site == c.site && a.origin == c.origin })
+	i := slices.IndexFunc(s.askers, func(a asker) bool { return a.site == c.Site && a.origin == c.Origin })
 	if i >= 0 {
 		s.askers[i].until = r.now + stream.NoticeFor
 	} else if len(s.askers) < maxAskers {
-		s.askers = append(s.askers, asker{c.site, c.origin, r.now + stream.NoticeFor})
+		s.askers = append(s.askers, asker{c.Site, c.Origin, r.now + stream.NoticeFor})
 	}
 }
 
@@ -107,7 +109,7 @@ func (r *Replica) announceLeader() {
 		return
 	}
 	for _, a := range s.askers {
-		r.reply(caller{site: a.site, origin: a.origin, id: stream.NoticeID, membersIndex: r.membership.Index, path: PathRequest}, wire.Reply_OK, nil)
+		r.reply(serving.Caller{Site: a.site, Origin: a.origin, ID: stream.NoticeID, MembersIndex: r.membership.Index}, wire.Reply_OK, nil)
 	}
 }
 

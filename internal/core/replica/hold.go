@@ -52,9 +52,9 @@ func (r *Replica) AnnounceHold() {
 	}
 	h.announced = h.until
 	var sites []string
-	for _, u := range r.pushes.byID {
-		if u.origin == "" && r.sameRegion(u.site, r.Site) {
-			sites = append(sites, u.site)
+	for u := range r.server.Subscribers {
+		if u.Origin == "" && r.sameRegion(u.Site, r.Site) {
+			sites = append(sites, u.Site)
 		}
 	}
 	slices.Sort(sites)

@@ -1,6 +1,10 @@
 package replica
 
-import "iter"
+import (
+	"iter"
+
+	"example.com/kestrel/internal/core/replica/serving"
+)
 
 // Table is the saved state of a state machine. Changes are visible at once and reach the disk
 // with the next checkpoint; until then the log stands in for them. Values are never modified
@@ -28,8 +32,7 @@ type Machine interface {
 	Load(table Table, scan Scanner) error
 	// Apply executes a committed command. Only the replica that proposed it wants the answer.
 	Apply(index uint64, command []byte, wantAnswer bool) []byte
-	// Query reads. Without news, a stale query that may wait is asked again after later commands.
-	Query(query []byte) (answer []byte, news bool)
+	serving.Machine
 	// Save writes to the table whatever Apply has put off. It runs before each checkpoint.
 	Save()
 }
@@ -38,31 +41,13 @@ type Machine interface {
 type Gradual interface {
 	// SaveSome does a bounded part of Save and returns true, unless Save has no more than that to do.
 	SaveSome() bool
-	// TakeEffort returns the work since the last call that the commands' sizes do not show, in bytes
-	// of ordinary commands.
-	TakeEffort() int
-}
-
-// Recycling is a Machine that uses the memory of its answers to queries again.
-type Recycling interface {
-	// Recycle takes back an answer that nothing refers to any more.
-	Recycle(answer []byte)
-	// Rest frees what the machine keeps for its next answers.
-	Rest()
+	serving.Laborious
 }
 
 // Selective is a Machine that reads only some of its keys again. Changes to the others cost less.
 type Selective interface {
 	// Rereads is the prefix of all keys that are read after Load.
 	Rereads() string
-}
-
-// Topical is a Machine that can say which waiting queries a command concerns, so that the others
-// are not asked again.
-type Topical interface {
-	Topic(query []byte) string
-	// Changed returns the topics with news since the last call.
-	Changed() []string
 }
 
 // Attended is a Machine with commands that say nothing of where its writers are. Sessions attach from

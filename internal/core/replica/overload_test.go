@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/replica/serving"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (l *loner) run(turns int, each time.Duration) {
 func (l *loner) ask(request *wire.Request) { l.core.Receive("b", &wire.Envelope{Request: request}) }
 
 func TestLargeAnswersTakeTurns(t *testing.T) {
-	const perTurn = answerBytesPerCycle >> 20
+	const perTurn = serving.BytesPerCycle >> 20
 	for _, stale := range []bool{false, true} {
 		l := newLoner(t)
 		for range 1000 {
@@ -91,7 +92,7 @@ func TestLargeAnswersTakeTurns(t *testing.T) {
 		}
 		l.run(3, time.Millisecond)
 		require.Equal(t, map[wire.Reply_Outcome]int{wire.Reply_OK: 3 * perTurn}, l.outcomes)
-		l.run(1, 2*turnWait)
+		l.run(1, 2*serving.TurnWait)
 		require.Equal(t, 1000-3*perTurn, l.outcomes[wire.Reply_BUSY])
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/kestrel/internal/core/replica/members"
+	"example.com/kestrel/internal/core/replica/serving"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -19,33 +20,23 @@ const (
 	bulkAnswerBytes = 256 << 10
 )
 
-// caller is where the answer to a request goes.
-type caller struct {
-	// origin is the site for which this one is a proxy, if any.
-	site, origin     string
-	id, membersIndex uint64
-	// These are echoed.
-	sequence, progress uint64
-	path               Path
-}
-
 func (r *Replica) onRequest(from string, request *wire.Request) {
-	c := caller{
-		site: from, origin: strings.Clone(request.Origin), id: request.Id, membersIndex: request.MembersIndex,
-		sequence: request.Sequence, progress: request.Progress, path: PathRequest,
+	c := serving.Caller{
+		Site: from, Origin: strings.Clone(request.Origin), ID: request.Id, MembersIndex: request.MembersIndex,
+		Sequence: request.Sequence, Progress: request.Progress,
 	}
 	switch {
 	case request.Subscribe:
-		r.onSubscribe(c, request)
+		r.server.Subscribe(c, request)
 	case request.Command == nil && request.Query == nil && request.Desired == nil && request.Snapshot == nil:
 		if r.noteAsker(c); request.Vouch {
 			r.vouch()
 		}
 		reply := r.newReply(c, wire.Reply_OK, nil)
 		reply.Status = r.Status()
-		r.Network.Reply(from, c.path, reply)
+		r.Network.Reply(from, PathRequest, reply)
 	case request.Snapshot != nil && request.Stale && r.hasState():
-		c.path = PathBulk
+		c.Bulk = true
 		r.onSnapshotRequest(c, request.Snapshot, true)
 	case !r.seated() || r.detector.Stalled() || r.detector.Behind() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
@@ -56,7 +47,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 	case request.Desired != nil && !validDesiredVoters(request.Desired.Sites):
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "a group has 1 to %d voters, each on its own site", members.MaxVoters))
 	case request.Snapshot != nil:
-		c.path = PathBulk
+		c.Bulk = true
 		r.onSnapshotRequest(c, request.Snapshot, false)
 	case request.Query != nil:
 		r.onQuery(c, request)
@@ -79,7 +70,7 @@ func validDesiredVoters(sites []string) bool {
 
 // onSnapshotRequest serves a backup. A new view holds every command answered before the request,
 // or for a salvage whatever this replica's log holds.
-func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest, salvage bool) {
+func (r *Replica) onSnapshotRequest(c serving.Caller, request *wire.SnapshotRequest, salvage bool) {
 	answer := func() {
 		chunk := r.readChunk("", request, salvage)
 		if chunk == nil {
@@ -96,35 +87,40 @@ func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest, sal
 	case salvage:
 		afterCheckpoint()
 	default:
-		r.read(c, afterCheckpoint)
+		r.server.Read(c, afterCheckpoint)
 	}
 }
 
-func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *wire.Reply {
+func (r *Replica) newReply(c serving.Caller, outcome wire.Reply_Outcome, body []byte) *wire.Reply {
 	reply := &wire.Reply{
-		Id: c.id, Group: uint64(r.Group), Outcome: outcome, Body: body,
+		Id: c.ID, Group: uint64(r.Group), Outcome: outcome, Body: body,
 		Leader: r.named(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
-		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.LeaderStarved() || r.Starved && r.role == raft.StateLeader,
+		Origin: c.Origin, Sequence: c.Sequence, Progress: c.Progress, Starved: r.LeaderStarved() || r.Starved && r.role == raft.StateLeader,
 	}
 	r.noteHold(reply)
-	if c.sequence != 0 {
+	if c.Sequence != 0 {
 		r.describeBeat(reply)
 	}
 	r.streams.Describe(reply, r.credit())
-	if c.membersIndex < r.membership.Index {
+	if c.MembersIndex < r.membership.Index {
 		reply.Voters = r.membership.VoterSites
 	}
 	return reply
 }
 
-func (r *Replica) reply(c caller, outcome wire.Reply_Outcome, body []byte) {
-	if r.turns.spent += len(body); outcome == wire.Reply_UNAVAILABLE {
+func (r *Replica) reply(c serving.Caller, outcome wire.Reply_Outcome, body []byte) {
+	r.server.Spend(len(body))
+	if outcome == wire.Reply_UNAVAILABLE {
 		r.noteAsker(c)
 	}
-	if c.sequence == 0 && len(body) >= bulkAnswerBytes {
-		c.path = PathBulk
+	if c.Sequence == 0 && len(body) >= bulkAnswerBytes {
+		c.Bulk = true
 	} else if len(body) >= bulkAnswerBytes {
 		r.steering.crossingUntil = r.now + limits.RequestTimeout
 	}
-	r.Network.Reply(c.site, c.path, r.newReply(c, outcome, body))
+	path := PathRequest
+	if c.Bulk {
+		path = PathBulk
+	}
+	r.Network.Reply(c.Site, path, r.newReply(c, outcome, body))
 }

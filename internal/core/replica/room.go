@@ -151,32 +151,6 @@ func severity(shortage *wire.Shortage) int {
 	return 2 * int(shortage.Disk)
 }
 
-// replay applies and saves the part of a log that was too long to hold, a piece at a time.
-func (r *Replica) replay(backlog Backlog) error {
-	commit := r.identity.Commit
-	defer func() { r.identity.Commit = commit }()
-	// Raft is needed only to work out the changes of membership.
-	r.identity.Commit = r.applied
-	r.startRaft(r.identity.Term)
-	for {
-		entries, err := backlog.Next()
-		if err != nil || len(entries) == 0 {
-			return err
-		}
-		if !r.readsEntries(entries) {
-			return r.halted
-		}
-		for _, entry := range entries {
-			r.apply(entry)
-		}
-		write := r.takeCheckpoint()
-		backlog.Save(write)
-		r.table.finish(write.Checkpoint)
-		must(r.log.ApplySnapshot(raftSnapshot(write.Checkpoint)))
-		r.fit()
-	}
-}
-
 // full reports whether the replica needs room that only an overdue checkpoint could make.
 func (r *Replica) full() bool {
 	return r.table.saving != nil && r.now-r.table.takenAt > detector.StallAfter && (r.logRoom() <= 0 || r.exhausted())

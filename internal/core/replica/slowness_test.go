@@ -13,7 +13,7 @@ import (
 func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
 	r := bare("b")
 	r.detector.SetVoters([]string{"a", "b", "c", "d", "e"})
-	r.pacing.strainedAt = longAgo
+	r.strainedAt = longAgo
 	hear := func(site string, roundTrip time.Duration) {
 		r.addPeer(site).Take(&wire.Heartbeat{EchoMs: uint64((r.now - roundTrip).Milliseconds()), Leading: site == "a", Applied: 1})
 	}
@@ -36,7 +36,7 @@ func TestAFollowerOffersOnlyAMajorityWithoutTheSlowLeader(t *testing.T) {
 	r.detector.NoteLag(1, false)
 	require.Zero(t, offer(), "from a follower that lags")
 	r.detector.NoteLag(2, false)
-	r.pacing.strainedAt = r.now - time.Second
+	r.strainedAt = r.now - time.Second
 	require.Zero(t, offer(), "from a node that is short of processor time itself")
 }
 

@@ -80,6 +80,22 @@ func (s *snapshots) readBy(site string) uint64 {
 	return last.Checkpoint().GetIndex()
 }
 
+// onChunkRequest answers another replica's request for a chunk, at once unless it is paced.
+func (r *Replica) onChunkRequest(from string, request *wire.SnapshotRequest) {
+	p := r.peer(from)
+	if p != nil && !p.appends.AdmitChunk(request) {
+		return
+	}
+	chunk := r.readChunk(from, request, false)
+	if chunk == nil {
+		return
+	}
+	r.send(from, PathBulk, &wire.Envelope{SnapshotChunk: chunk})
+	if p != nil {
+		p.appends.Spend(chunk.SizeVT())
+	}
+}
+
 // readChunk returns nil if the view has been closed.
 func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvage bool) *wire.SnapshotChunk {
 	s := &r.snapshots
@@ -259,7 +275,7 @@ func (r *Replica) finishInstall() {
 	r.snapshots.fetch = nil
 	must(r.load())
 	r.abandonProposals()
-	r.queries.recheckAll = true
+	r.server.Reloaded()
 	r.Logger.Info("installed a snapshot", "index", r.applied)
 }
 

@@ -16,7 +16,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	}
 	status.Trust = r.trust()
 	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && (!r.remembers() || r.allLackCommitted())
-	status.AppliedTerm, status.WentBack = r.appliedTerm, r.wentBack
+	status.AppliedTerm, status.WentBack = r.appliedTerm, r.evidence.WentBack()
 	status.LastTerm, status.LastIndex = r.log.Last()
 	sites := slices.Clone(m.VoterSites)
 	for _, learner := range m.Learners {

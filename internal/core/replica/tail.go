@@ -8,11 +8,12 @@ import (
 
 	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/core/replica/raftlog"
+	"example.com/kestrel/internal/core/replica/replication"
 	"example.com/kestrel/internal/wire"
 )
 
 // maxTailBytes bounds what one survivor sends another at a time.
-const maxTailBytes = 4 * maxAppendBytes
+const maxTailBytes = 4 * replication.MaxAppendBytes
 
 // shareTail evens out the logs of a silent leader's followers while they wait to replace it. The one
 // nearest to that leader has the longest, and would otherwise win whatever its rank.

@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/internal/core/cell"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/lineage"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (s *site) startMember(number int) {
 	m.rouse()
 }
 
-func (s *site) exposures() func(replica.Exposures) replica.Exposures {
+func (s *site) exposures() func(lineage.Exposures) lineage.Exposures {
 	if s.w.bug == keepsExposure {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/lineage"
 	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
@@ -53,7 +54,7 @@ type site struct {
 	gauge   strain.Gauge
 	// crowding stands for other work on the machine, which costs the node no time.
 	crowding int
-	exposed  replica.Exposures
+	exposed  lineage.Exposures
 	// warmed is the most padding that the site has asked for.
 	warmed int
 	// replies holds what to do with the answer to each request that has gone round the router.
@@ -103,7 +104,7 @@ func (s *site) start() {
 	s.offset -= s.clock()
 	s.router, s.gauge = s.newRouter(), strain.Gauge{}
 	s.sampleStrain()
-	s.exposed = replica.Exposures{}
+	s.exposed = lineage.Exposures{}
 	s.permits = s.newPermits()
 	for cell := range cellCount {
 		if s.images[cell] != nil || s.founds[cell] != nil {

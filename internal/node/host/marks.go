@@ -10,7 +10,7 @@ import (
 	"syscall"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/replica/lineage"
 	"example.com/kestrel/internal/disk/store"
 )
 
@@ -54,13 +54,13 @@ func (h *Host) markFile(id group.ID) string {
 
 // exposures is asked at every message, so it writes only when there is news. Proofs are counted first and read last.
 // A replica that saw only the disk exposed would take its own proof to clear it.
-func (h *Host) exposures(more replica.Exposures) replica.Exposures {
-	if more != (replica.Exposures{}) {
+func (h *Host) exposures(more lineage.Exposures) lineage.Exposures {
+	if more != (lineage.Exposures{}) {
 		h.exposedProofs.Add(more.Proofs)
 		h.exposedDisks.Add(more.Disks)
 	}
 	disks := h.exposedDisks.Load()
-	return replica.Exposures{Disks: disks, Proofs: h.exposedProofs.Load()}
+	return lineage.Exposures{Disks: disks, Proofs: h.exposedProofs.Load()}
 }
 
 // noteMarkPlace finds out whether the replica's marks go with its process. That shows in a start without proof, in

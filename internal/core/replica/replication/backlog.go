@@ -1,11 +1,12 @@
-package replica
+package replication
 
 import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/core/replica/detector"
 )
 
 // A full link carries each entry once. Raft repeats an unanswered probe at every heartbeat, and after a refusal sends
@@ -13,11 +14,8 @@ import (
 // So appends wait here and not in the connection, where a repeat can still take their place. Pushes wait too, since
 // a subscriber that gives up on a late one asks another replica for it.
 
-// While more than maxBacklogBytes wait in a site's connections, the replica only looks again each backlogPeriod.
-const (
-	maxBacklogBytes = 2 * maxAppendBytes
-	backlogPeriod   = batchWindow / 4
-)
+// MaxBacklogBytes may wait in a site's connections before it is backed up.
+const MaxBacklogBytes = 2 * MaxAppendBytes
 
 // unanswered is the last large append that has left for a replica, until that answers for it.
 type unanswered struct {
@@ -31,19 +29,19 @@ func (u *unanswered) take(answer *raftpb.Message) {
 	}
 }
 
-func (r *Replica) backedUp(p *peer) bool {
-	return p.streamBytes > 0 && r.Network.Backlog(p.Site, PathLog) > maxBacklogBytes
+func (o *Outbox) backedUp() bool {
+	return o.bytes > 0 && o.sender.source.Backlog(o.peer.Site) > MaxBacklogBytes
 }
 
 // awaitLink returns when to look again at a peer that is backed up. A former leader's appends are of no use.
-func (r *Replica) awaitLink(p *peer) time.Duration {
-	if r.role != raft.StateLeader {
-		p.dropAppends(func(*raftpb.Message) bool { return true })
+func (o *Outbox) awaitLink() time.Duration {
+	if !o.sender.source.Leads() {
+		o.dropAppends(func(*raftpb.Message) bool { return true })
 	}
-	if !p.Heard() {
-		return r.now + TickPeriod
+	if !o.peer.Heard() {
+		return o.sender.now + detector.Period
 	}
-	return r.now + backlogPeriod
+	return o.sender.now + backlogPeriod
 }
 
 func entryBytes(message *raftpb.Message) (bytes int) {
@@ -53,50 +51,50 @@ func entryBytes(message *raftpb.Message) (bytes int) {
 	return bytes
 }
 
-func (o *outbox) dropAppends(doomed func(*raftpb.Message) bool) {
-	o.stream = slices.DeleteFunc(o.stream, func(waiting *raftpb.Message) bool {
+func (o *Outbox) dropAppends(doomed func(*raftpb.Message) bool) {
+	o.messages = slices.DeleteFunc(o.messages, func(waiting *raftpb.Message) bool {
 		drops := waiting.GetType() == raftpb.MsgApp && doomed(waiting)
 		if drops {
-			o.streamBytes -= entryBytes(waiting)
+			o.bytes -= entryBytes(waiting)
 		}
 		return drops
 	})
 }
 
 // supersede drops the waiting appends that Raft has begun to send again.
-func (o *outbox) supersede(next *raftpb.Message) {
-	n := len(o.stream)
+func (o *Outbox) supersede(next *raftpb.Message) {
+	n := len(o.messages)
 	if n == 0 || next.GetType() != raftpb.MsgApp || len(next.Entries) == 0 {
 		return
 	}
-	if last := o.stream[n-1]; last.GetIndex()+uint64(len(last.Entries)) != next.GetIndex() {
+	if last := o.messages[n-1]; last.GetIndex()+uint64(len(last.Entries)) != next.GetIndex() {
 		o.dropAppends(func(waiting *raftpb.Message) bool { return waiting.GetIndex() >= next.GetIndex() })
 	}
 }
 
 // trimRepeat takes out of a stream's first append the entries that are on their way already. If those after 10 up to 20
 // are, one up to 25 becomes an empty append after 10, whose answer says if they were lost, and one of 21 to 25.
-func (r *Replica) trimRepeat(p *peer) {
-	first := p.stream[0]
-	if first.GetType() != raftpb.MsgApp || entryBytes(first) <= r.ChunkBytes/carriedShare {
+func (o *Outbox) trimRepeat() {
+	first := o.messages[0]
+	if first.GetType() != raftpb.MsgApp || entryBytes(first) <= o.sender.largeBytes {
 		return
 	}
-	sent := p.unanswered
-	p.unanswered = unanswered{first.GetTo(), first.GetTerm(), first.GetIndex(), sent.entries}
-	if p.unanswered != sent {
-		p.unanswered.entries = len(first.Entries)
+	sent := o.unanswered
+	o.unanswered = unanswered{first.GetTo(), first.GetTerm(), first.GetIndex(), sent.entries}
+	if o.unanswered != sent {
+		o.unanswered.entries = len(first.Entries)
 		return
 	}
-	p.streamBytes -= entryBytes(first)
+	o.bytes -= entryBytes(first)
 	if len(first.Entries) > sent.entries {
 		last := first.Entries[sent.entries-1]
 		rest := &raftpb.Message{
 			Type: first.Type, From: first.From, To: first.To, Term: first.Term, Commit: first.Commit,
 			LogTerm: last.Term, Index: last.Index, Entries: first.Entries[sent.entries:],
 		}
-		p.stream = slices.Insert(p.stream, 1, rest)
-		p.streamBytes += entryBytes(rest)
-		p.unanswered.entries = len(first.Entries)
+		o.messages = slices.Insert(o.messages, 1, rest)
+		o.bytes += entryBytes(rest)
+		o.unanswered.entries = len(first.Entries)
 	}
 	first.Entries = nil
 }

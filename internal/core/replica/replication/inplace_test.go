@@ -1,4 +1,4 @@
-package replica
+package replication
 
 import (
 	"bytes"
@@ -41,9 +41,9 @@ func TestAFrameBecomesAnEntryWhereItLiesIfItHasRoom(t *testing.T) {
 func TestACopyThatDiffersFromTheLeadersFrameMakesNoEntry(t *testing.T) {
 	named := &wire.Abridgement{Site: "heir", Stream: 7, Sequence: 1, Checksum: crc32.Checksum([]byte("header, command"), castagnoli)}
 	for command, want := range map[string]string{"command": "header, command", "another": "header, "} {
-		r := &Replica{Config: Config{WriteBytes: 100}}
-		r.onCopy("stranger", &wire.Request{Id: 7, Sequence: 1, Command: []byte("command")})
-		r.onCopy("heir", &wire.Request{Id: 7, Sequence: 1, Command: []byte(command)})
+		r := NewInbox(nil, nil, 100)
+		r.AddCopy("stranger", &wire.Request{Id: 7, Sequence: 1, Command: []byte("command")})
+		r.AddCopy("heir", &wire.Request{Id: 7, Sequence: 1, Command: []byte(command)})
 		g := gap{entry: &raftpb.Entry{Data: []byte("header, ")}, Abridgement: named}
 		require.Equal(t, command == "command", r.copies.fill(g))
 		require.Equal(t, want, string(g.entry.Data))

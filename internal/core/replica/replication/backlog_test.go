@@ -1,4 +1,4 @@
-package replica
+package replication
 
 import (
 	"testing"
@@ -15,27 +15,27 @@ func appendOf(after, last uint64) *raftpb.Message {
 	return message
 }
 
-func (o *outbox) wait(messages ...*raftpb.Message) {
+func (o *Outbox) wait(messages ...*raftpb.Message) {
 	for _, message := range messages {
 		o.supersede(message)
-		o.stream = append(o.stream, message)
-		o.streamBytes += entryBytes(message)
+		o.messages = append(o.messages, message)
+		o.bytes += entryBytes(message)
 	}
 }
 
 // spans lists, for each waiting append, the index before it and its last.
-func (o *outbox) spans(t *testing.T) (spans [][2]uint64) {
+func (o *Outbox) spans(t *testing.T) (spans [][2]uint64) {
 	entries := 0
-	for _, message := range o.stream {
+	for _, message := range o.messages {
 		spans = append(spans, [2]uint64{message.GetIndex(), message.GetIndex() + uint64(len(message.Entries))})
 		entries += len(message.Entries)
 	}
-	require.Equal(t, 100*entries, o.streamBytes)
+	require.Equal(t, 100*entries, o.bytes)
 	return spans
 }
 
 func TestARepeatTakesThePlaceOfWaitingAppends(t *testing.T) {
-	var o outbox
+	var o Outbox
 	o.wait(appendOf(10, 20), appendOf(20, 30), appendOf(30, 30), appendOf(30, 40))
 	require.Len(t, o.spans(t), 4)
 	o.wait(appendOf(20, 25))
@@ -43,12 +43,12 @@ func TestARepeatTakesThePlaceOfWaitingAppends(t *testing.T) {
 }
 
 func TestARepeatedProbeLeavesOutWhatIsOnItsWay(t *testing.T) {
-	r, p := &Replica{}, &peer{}
+	p := NewSender(nil, 0).NewOutbox(nil)
 	send := func(message *raftpb.Message) [][2]uint64 {
-		p.stream = nil
-		p.streamBytes = 0
+		p.messages = nil
+		p.bytes = 0
 		p.wait(message)
-		r.trimRepeat(p)
+		p.trimRepeat()
 		return p.spans(t)
 	}
 	require.Equal(t, [][2]uint64{{10, 20}}, send(appendOf(10, 20)))

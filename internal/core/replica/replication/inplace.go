@@ -1,0 +1,33 @@
+package replication
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// A copied frame becomes an entry in the memory in which it arrived. In a burst, fresh memory costs more in page faults
+// than all that is then done with it.
+
+// withHeader returns a header followed by a frame's command. That uses up the frame's room, if it lies just before the command.
+func withHeader(header []byte, frame *wire.Request) []byte {
+	room, command := frame.HeaderRoom, frame.Command
+	at := len(room) + 1 + protowire.SizeVarint(uint64(len(command)))
+	end := at + len(command)
+	if len(header) > at || at == end || end > cap(room) || &room[:end][at] != &command[0] {
+		return slices.Concat(header, command)
+	}
+	data := room[at-len(header) : end]
+	copy(data, header)
+	return data
+}
+
+// Whole returns the entry that has the command behind a header, and notes its checksum for the followers.
+func (c *Copied) Whole(header []byte) []byte {
+	whole := withHeader(header, c.frame)
+	c.checksum = crc32.Checksum(whole, castagnoli)
+	return whole
+}
