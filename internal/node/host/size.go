@@ -3,7 +3,7 @@ package host
 import "example.com/kestrel/internal/wire"
 
 // barred reports whether the replica must not stand in a recovery election.
-func (r *runner) barred() bool { return r.outgrown() || r.probation.barred() }
+func (r *runner) barred() bool { return r.outgrown() || r.probation.Barred() }
 
 // outgrown reports whether the replica's disk is from when its group had a smaller quorum, as releases before 0.6.0 allowed.
 // Such a disk has no mark, so only a recovery election could make it lead.
@@ -11,7 +11,7 @@ func (r *runner) barred() bool { return r.outgrown() || r.probation.barred() }
 // Say that a group grew from one voter to five. An image of the first site from before is one faulty disk of five,
 // and yet all of the membership that it holds. Barred, it waits for the group's leader, and catches up.
 func (r *runner) outgrown() bool {
-	if !r.small() || r.probation.stamp.Small {
+	if !r.small() || r.stamp.Small {
 		return false
 	}
 	if !r.toldOfSize {
@@ -27,7 +27,7 @@ func (r *runner) small() bool { return r.core.Quorum() <= r.host.LeastVoters/2 }
 // confirmSize lifts the bar for good once the replica has led in spite of it, which takes a mark. Its group can no longer
 // grow, so no later image is outgrown. An example is a cluster of one site whose file lists two that never started.
 func (r *runner) confirmSize(status *wire.ReplicaStatus) {
-	stamp := &r.probation.stamp
+	stamp := &r.stamp
 	if !status.Leading || stamp.Small || !r.small() {
 		return
 	}
