@@ -239,16 +239,6 @@ func freeRoom(seats []*seat) (free int) {
 	return free
 }
 
-// offered is how many members have room for a cell, and how much.
-func offered(seats []*seat, cell group.ID) (heirs, room int) {
-	for _, s := range seats {
-		if free := s.Current[cell] - s.Inherited[cell]; free > 0 {
-			heirs++
-			room += free
-		}
-	}
-	return heirs, room
-}
 
 // wantedHeirs is how many members each of one region's cells should have.
 func wantedHeirs(open []*seat, cells []Demand, everywhere bool) []int {
@@ -258,6 +248,7 @@ func wantedHeirs(open []*seat, cells []Demand, everywhere bool) []int {
 	}
 	lot := max(1, min(leastLot, free/max(1, usualCells*len(open))))
 	wanted := make([]int, len(cells))
+	var supply Supply
 	for i, d := range cells {
 		share := min(int(math.Round(float64(len(open))*float64(d.need())/float64(max(need, 1)))), d.need()/lot)
 		if d.need() > 0 || everywhere {
@@ -265,8 +256,12 @@ func wantedHeirs(open []*seat, cells []Demand, everywhere bool) []int {
 		}
 		// A planner that hears two of 900 members must not give each of them all the cells.
 		if d.OthersHeirs > 0 && !everywhere {
-			if heirs, room := offered(open, d.Cell); Shortfall(d.need(), room+d.OthersRoom, heirs+d.OthersHeirs) == 0 && d.need() > 0 {
-				share = heirs
+			if supply == nil {
+				supply = supplyOf(open)
+			}
+			own := supply[d.Cell]
+			if Shortfall(d.need(), own.Room+d.OthersRoom, own.Heirs+d.OthersHeirs) == 0 && d.need() > 0 {
+				share = own.Heirs
 			}
 		}
 		if d.starved > 0 {

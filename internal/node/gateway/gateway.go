@@ -1,6 +1,6 @@
 // Package gateway serves the public ownership API: it turns a controller's calls into operations
 // on cells, renews its session with them, and pushes it their grants. It leaves calls that need no
-// session to package reads, and the planning of pools to package standbys.
+// session to package reads, the planning of pools to standbys, and the search for a handoff's target to invitations.
 //
 // Nothing here is saved or replicated. The cells decide every grant and write, and the client
 // keeps its own deadlines, so a node that dies or lags can delay a controller but not mislead it.
@@ -26,6 +26,7 @@ import (
 	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/invitations"
 	"example.com/kestrel/internal/node/reads"
 	"example.com/kestrel/internal/node/standbys"
 	"example.com/kestrel/internal/node/trail"
@@ -84,6 +85,7 @@ type Server struct {
 	surveyor *standbys.Surveyor
 	reporter *standbys.Reporter
 	reads    *reads.Server
+	inviter  *invitations.Inviter
 	// named is the neighbours as of the last upkeep. Each change makes a new slice.
 	named atomic.Pointer[[]string]
 	// leaving ends when the node starts to stop.
@@ -100,26 +102,27 @@ type Server struct {
 	// changed tells Run that the sessions or their cells have changed.
 	changed sleep.Signal
 
-	mu          sync.Mutex
-	sessions    map[uint64]*session
-	invitations map[uint64]chan *wire.InvitationAnswer
+	mu       sync.Mutex
+	sessions map[uint64]*session
 }
 
 // New returns a server, which handles the node's KindStandby messages. Run must run beside it.
 func New(config Config) *Server {
 	g := &Server{
-		config:      config,
-		seats:       budget.NewPool(maxSessions),
-		presented:   budget.NewPool(maxPresented),
-		pursuits:    budget.NewPool(maxPursuits),
-		changed:     sleep.NewSignal(),
-		sessions:    map[uint64]*session{},
-		invitations: map[uint64]chan *wire.InvitationAnswer{},
+		config:    config,
+		seats:     budget.NewPool(maxSessions),
+		presented: budget.NewPool(maxPresented),
+		pursuits:  budget.NewPool(maxPursuits),
+		changed:   sleep.NewSignal(),
+		sessions:  map[uint64]*session{},
 	}
 	g.room = newRoom(budget.Bytes(budget.ClientWrites))
 	g.leaving, g.leave = context.WithCancel(context.Background())
 	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
 	g.reads = g.newReads()
+	g.inviter = invitations.New(invitations.Config{
+		Site: config.Site, Network: config.Network, Topology: config.Topology, Caller: config.Caller, Invited: g.invited,
+	})
 	node := standbys.Config{Site: config.Site, Network: config.Network, Topology: config.Topology, Caller: config.Caller}
 	g.surveyor = standbys.NewSurveyor(node)
 	g.reporter = standbys.NewReporter(node)
@@ -186,12 +189,7 @@ func (g *Server) handleMessage(from string, payload []byte) {
 	message := &wire.StandbyMessage{}
 	switch {
 	case message.UnmarshalVT(payload) != nil:
-	case message.To != "":
-		g.passOn(from, message)
-	case message.Invitation != nil:
-		g.invited(from, message.Origin, message.Invitation)
-	case message.InvitationAnswer != nil:
-		g.invitationAnswered(message.InvitationAnswer)
+	case g.inviter.Receive(from, message):
 	case message.FromSurveyor:
 		g.planned(from, message.Plans)
 	case g.leaving.Err() == nil:

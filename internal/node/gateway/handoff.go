@@ -60,18 +60,18 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 	}
 	// The owner has stopped writing, so the controller is invited before the cell says that it must be.
 	stoppedAt := time.Now()
-	early, report := g.inviteEarly(request.To, home, request.Key), first.Done
+	early, report := g.inviter.InviteEarly(request.To, home, request.Key), first.Done
 	first.Done = func(cell group.ID, result *wire.Result, err error) {
 		if err != nil || result.Code != wire.Code_NO_TARGET {
-			early.close()
+			early.Close()
 			report(cell, result, err)
 			return
 		}
 		go func() {
-			defer early.close()
-			attach := early.awaitAttach()
+			defer early.Close()
+			attach := early.AwaitAttach()
 			if attach == nil {
-				attach = g.invite(request.To, home, request.Key, deadline, stoppedAt).GetAttach()
+				attach = g.inviter.Invite(request.To, home, request.Key, deadline, stoppedAt).GetAttach()
 			}
 			// The second try goes out even if nobody accepted: in a retry it finds the receipt of
 			// a second try that has already applied.
@@ -107,7 +107,7 @@ func (g *Server) PrepareHandoff(ctx context.Context, request *kestrelv1.PrepareH
 	}
 	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
-	if deadline, _ := ctx.Deadline(); g.invite(request.To, home, request.Key, deadline, time.Time{}) == nil {
+	if deadline, _ := ctx.Deadline(); g.inviter.Invite(request.To, home, request.Key, deadline, time.Time{}) == nil {
 		return nil, failure.New(kestrelv1.Failure_REFUSED, "no running controller named %q has reached the cell of %q", request.To, request.Key)
 	}
 	return &kestrelv1.PrepareHandoffResponse{}, nil

@@ -1,16 +1,12 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"example.com/kestrel/internal/config/topology"
 )
 
 const (
-	// maxStandIns is how many sites stand in for another.
-	maxStandIns = 3
 	// refugeRegions is how many other regions a stopping node names.
 	refugeRegions = 2
 	// So many sessions of a node prefer the same stand-in, where they share its connections and permits.
@@ -20,7 +16,7 @@ const (
 // alternatives returns the addresses to which a session can go.
 func (s *session) alternatives() (addresses []string) {
 	config := s.server.config
-	for _, site := range standIns(config.Topology(), config.Site) {
+	for _, site := range config.Topology().StandIns(config.Site) {
 		addresses = append(addresses, site.Addr)
 	}
 	return s.inTurn(addresses)
@@ -31,7 +27,7 @@ func (s *session) alternatives() (addresses []string) {
 func (s *session) refuges() []string {
 	addresses := s.alternatives()
 	fleet := s.server.config.Topology()
-	regions := nearestFirst(fleet, fleet.RegionOf(s.server.config.Site))
+	regions := fleet.NearestFirst(fleet.RegionOf(s.server.config.Site))
 	// Each site has its own counterparts, so that a region's sessions spread evenly.
 	place := max(slices.Index(regions[0].SiteNames(), s.server.config.Site), 0)
 	for _, region := range regions[1:min(len(regions), 1+refugeRegions)] {
@@ -47,7 +43,7 @@ func (s *session) refuges() []string {
 func (s *session) inTurn(addresses []string) []string {
 	fleet := s.server.config.Topology()
 	region, _ := fleet.Region(fleet.RegionOf(s.server.config.Site))
-	near := min(len(region.Sites)-1, maxStandIns, len(addresses))
+	near := min(len(region.Sites)-1, topology.MaxStandIns, len(addresses))
 	if near < 2 {
 		return addresses
 	}
@@ -60,7 +56,7 @@ func (s *session) inTurn(addresses []string) []string {
 // sites run, so the voters of this site's cell follow: repair replaces those that do not.
 func (g *Server) neighbours() (addresses []string) {
 	fleet, table := g.config.Topology(), g.config.Caller.Table()
-	sites := standIns(fleet, g.config.Site)
+	sites := fleet.StandIns(g.config.Site)
 	own, _ := table.Home(g.config.Site)
 	voters, _ := table.Voters(own)
 	for _, name := range voters {
@@ -91,31 +87,4 @@ func (s *session) newNeighbours() []string {
 	}
 	s.toldNeighbours = named
 	return s.inTurn(*named)
-}
-
-// nearestFirst lists the regions, beginning with one.
-func nearestFirst(fleet *topology.Topology, here string) []topology.Region {
-	distance := func(region topology.Region) time.Duration {
-		if region.Name == here {
-			return -1
-		}
-		return fleet.RoundTrip(here, region.Name)
-	}
-	regions := slices.Clone(fleet.Regions)
-	slices.SortStableFunc(regions, func(a, b topology.Region) int { return cmp.Compare(distance(a), distance(b)) })
-	return regions
-}
-
-// standIns returns a few other sites of a site's region, or of the nearest others if it has too few.
-func standIns(fleet *topology.Topology, name string) (sites []topology.Site) {
-	for _, region := range nearestFirst(fleet, fleet.RegionOf(name)) {
-		at := slices.IndexFunc(region.Sites, func(site topology.Site) bool { return site.Name == name })
-		// Earlier sites come first: a restart in the topology's order has finished with them.
-		for _, site := range slices.Backward(slices.Concat(region.Sites[at+1:], region.Sites[:max(at, 0)])) {
-			if sites = append(sites, site); len(sites) == maxStandIns {
-				return sites
-			}
-		}
-	}
-	return sites
 }

@@ -17,7 +17,7 @@ func configOf(t testing.TB, fleet *topology.Topology, site string) Config {
 
 func TestACrowdedNodesSessionsShareItsRegionsStandIns(t *testing.T) {
 	const sessions = 6 * sessionsTogether
-	for sites, standIns := range map[int]int{1: 1, 2: 1, 3: 2, 20: maxStandIns} {
+	for sites, standIns := range map[int]int{1: 1, 2: 1, 3: 2, 20: topology.MaxStandIns} {
 		g, firsts := &Server{config: configOf(t, topologytest.Reference(3, sites), "r1-s0")}, map[string]int{}
 		all := (&session{server: g}).alternatives()
 		for company := range sessions {
@@ -35,8 +35,8 @@ func TestAStoppingRegionSpreadsItsSessionsOverTheOthers(t *testing.T) {
 	fleet, named := topologytest.Reference(3, 10), map[string]int{}
 	for _, site := range fleet.Regions[1].SiteNames() {
 		s := &session{server: &Server{config: configOf(t, fleet, site)}}
-		require.Equal(t, s.alternatives(), s.refuges()[:maxStandIns])
-		for _, address := range s.refuges()[maxStandIns:] {
+		require.Equal(t, s.alternatives(), s.refuges()[:topology.MaxStandIns])
+		for _, address := range s.refuges()[topology.MaxStandIns:] {
 			named[address]++
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/node/failure"
-	"example.com/kestrel/internal/node/standbys"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -108,35 +107,15 @@ func (g *Server) prepareSuccessor(ctx context.Context, s *session, name string, 
 
 // inviteSuccessor has the node of a session's own site prepare its successor, unless that is this one. It returns
 // zero if there is none, or that node is silent.
-func (g *Server) inviteSuccessor(ctx context.Context, leaving *wire.Leaver, name string) (successor uint64) {
+func (g *Server) inviteSuccessor(ctx context.Context, leaving *wire.Leaver, name string) uint64 {
 	site := leaving.Controller.BaseSite()
 	_, known := g.config.Topology().Site(site)
 	if !known || site == g.config.Site || name == "" && (leaving.Controller.Pool == "" || len(leaving.Cells) == 0) {
 		return 0
 	}
-	i := g.openInvitation(&wire.Invitation{Controller: name, Leaver: leaving}, 2*invitationTries)
-	defer i.close()
 	ctx, cancel := awaitingSuccessor(ctx)
 	defer cancel()
-	again := time.NewTicker(handoffPatience/invitationTries + g.roundTripTo(site))
-	defer again.Stop()
-	standbys.Send(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
-	for tries := 1; ; {
-		select {
-		case answer := <-i.answers:
-			if successor = answer.Successor; successor == 0 || answer.Attached {
-				return successor
-			}
-			again.Stop()
-		case <-again.C:
-			if tries++; tries > invitationTries {
-				return 0
-			}
-			standbys.Send(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
-		case <-ctx.Done():
-			return successor
-		}
-	}
+	return g.inviter.InviteSuccessor(ctx, site, leaving, name)
 }
 
 // offerSuccessor answers inviteSuccessor.

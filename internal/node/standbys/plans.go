@@ -106,7 +106,13 @@ func (v *Surveyor) replan(cells []group.ID) {
 	}
 
 	for pool, teams := range pools {
-		own := ownHeirs(teams)
+		// What members have inherited is not noted yet, so all whose plans offer a cell something count.
+		own := standby.Supply{}
+		for _, t := range teams {
+			for _, member := range t.members {
+				own.Add(member)
+			}
+		}
 		for _, t := range teams {
 			demands := make([]standby.Demand, len(cells))
 			for i, cell := range cells {
@@ -116,7 +122,7 @@ func (v *Surveyor) replan(cells []group.ID) {
 					d.Records = 0
 				}
 				d.Mixed = len(teams) > 1
-				d.OthersHeirs, d.OthersRoom = othersOffer(c.pools[pool], d.Planner, own[cell])
+				d.OthersHeirs, d.OthersRoom = othersOffer(c.pools[pool], d.Planner, own[cell].Heirs)
 				demands[i] = d
 			}
 			var members []standby.Member
@@ -126,19 +132,6 @@ func (v *Surveyor) replan(cells []group.ID) {
 			v.publish(members, standby.Plans(members, demands))
 		}
 	}
-}
-
-// ownHeirs counts, for each cell, the members whose plans offer it something.
-func ownHeirs(teams map[string]*team) map[group.ID]int {
-	heirs := map[group.ID]int{}
-	for _, t := range teams {
-		for _, member := range t.members {
-			for cell, capacity := range member.Current {
-				heirs[cell] += min(capacity, 1)
-			}
-		}
-	}
-	return heirs
 }
 
 // othersOffer is what a cell has in a region beyond a surveyor's own heirs, if that is more than a stray or two.
@@ -248,6 +241,6 @@ func (v *Surveyor) publish(members []standby.Member, plans []standby.Plan) {
 		}
 	}
 	for site, plans := range changed {
-		Send(v.config.Network, site, &wire.StandbyMessage{FromSurveyor: true, Plans: plans})
+		send(v.config.Network, site, &wire.StandbyMessage{FromSurveyor: true, Plans: plans})
 	}
 }

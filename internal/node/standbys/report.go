@@ -76,7 +76,7 @@ func (r *Reporter) Report(members []*wire.PoolMember, now time.Time) {
 		r.askedAt = now
 	}
 	for part := range reportParts(members) {
-		Send(r.config.Network, r.surveyor, &wire.StandbyMessage{Members: part})
+		send(r.config.Network, r.surveyor, &wire.StandbyMessage{Members: part})
 	}
 }
 

@@ -28,7 +28,7 @@ type Config struct {
 	Caller   *route.Caller
 }
 
-// Send sends a message of KindStandby, which may be lost.
-func Send(network transport.Network, to string, message *wire.StandbyMessage) {
+// send sends a message of KindStandby, which may be lost.
+func send(network transport.Network, to string, message *wire.StandbyMessage) {
 	network.Send(to, transport.LaneRequest, transport.KindStandby, wire.Encode(message))
 }

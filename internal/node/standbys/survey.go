@@ -1,7 +1,6 @@
 package standbys
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/sleep"
@@ -48,30 +46,6 @@ type enrolment struct {
 	// promises belongs to the goroutine that plans.
 	promises standby.Promises
 }
-
-// census is a cell's latest account of its pools, and the one before.
-type census struct {
-	pools, before map[string]*wire.Stats_Pool
-	homes         []*wire.HomeState
-	// owed names the controllers to which records are to fail back.
-	owed []string
-	// at is when the cell last answered, and ledAt when it last did so with a leader.
-	at, ledAt time.Time
-	// resting says that the cell need only be asked in its turn.
-	resting bool
-	// starved says that its leader was short of processor time.
-	starved bool
-	// The cell is led in one region, and then in the one that succeeds it.
-	leads, succeeds string
-	voters          []string
-	// providedAt is when the regions of its other voters last had heirs for all of each pool. It is empty if this is one of them.
-	providedAt map[string]time.Time
-	// filledAt is since when each pool has had records.
-	filledAt map[string]time.Time
-}
-
-// waits reports whether a pool has records that need an heir.
-func waits(pool *wire.Stats_Pool) bool { return pool.Orphans > 0 || len(pool.Waiting) > 0 }
 
 // Surveyor plans the standbys of the pool members that report to it, normally a whole region's.
 // One node asks the cells so that each of hundreds need not, and sees enough members to deal the
@@ -134,7 +108,7 @@ func (v *Surveyor) Enrol(site string, members []*wire.PoolMember) {
 		}
 	}
 	if now.Sub(v.heardAt) < blindAfter {
-		Send(v.config.Network, site, answer)
+		send(v.config.Network, site, answer)
 	}
 }
 
@@ -261,63 +235,4 @@ func (v *Surveyor) prefixesFor(cell group.ID) []string {
 		}
 	}
 	return slices.DeleteFunc(slices.Collect(maps.Keys(prefixes)), func(prefix string) bool { return !reaches(prefix, c.homes) })
-}
-
-func (c census) waits() bool { return slices.ContainsFunc(slices.Collect(maps.Values(c.pools)), waits) }
-
-// place adds to a census where the cell's voters are now.
-func (v *Surveyor) place(cell group.ID, c census) census {
-	c.voters, _ = v.config.Caller.Table().Voters(cell)
-	c.leads, c.succeeds = placement.Succession(v.config.Topology(), c.voters)
-	return c
-}
-
-func (v *Surveyor) record(cell group.ID, stats *wire.Stats, response route.Response) {
-	fleet, now := v.config.Topology(), time.Now()
-	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes(), owed: stats.GetOwed(), at: now, starved: response.Starved}
-	for _, pool := range stats.GetPools() {
-		c.pools[pool.Name] = pool
-	}
-	c = v.place(cell, c)
-	here := fleet.RegionOf(v.config.Site)
-	c.resting = here != c.leads && here != c.succeeds && stats.GetOrphans() == 0 && !c.waits()
-	var near []string
-	for _, site := range c.voters {
-		near = append(near, fleet.RegionOf(site))
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	last := v.cells[cell]
-	c.before, c.ledAt = last.pools, last.ledAt
-	if response.Leader != "" {
-		c.ledAt = now
-	}
-	if !slices.Contains(near, here) {
-		c.noteProvision(near, last)
-	}
-	c.filledAt = map[string]time.Time{}
-	for name, pool := range c.pools {
-		if pool.Records > 0 {
-			c.filledAt[name] = cmp.Or(last.filledAt[name], now)
-		}
-	}
-	v.cells[cell], v.heardAt = c, now
-}
-
-// noteProvision works out for which pools the near regions, but for the cell's own, have heirs enough.
-func (c *census) noteProvision(near []string, last census) {
-	c.providedAt = map[string]time.Time{}
-	for name, pool := range c.pools {
-		room, heirs := 0, 0
-		for _, share := range pool.Shares {
-			if share.Region != c.leads && slices.Contains(near, share.Region) {
-				room += int(share.Room)
-				heirs += int(share.Heirs)
-			}
-		}
-		c.providedAt[name] = last.providedAt[name]
-		if heirs > 0 && standby.Shortfall(int(pool.Records), room, heirs) == 0 {
-			c.providedAt[name] = c.at
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package invitations
 
 import (
 	"testing"
@@ -17,12 +17,12 @@ import (
 func TestAnEarlyAnswerIsUsedHoweverSlowTheCellWas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		attach := &wire.Operation{Kind: &wire.Operation_Attach{Attach: &wire.Attach{}}}
-		i := &invitation{answers: make(chan *wire.InvitationAnswer, 1), lateAt: time.Now().Add(-time.Second)}
+		i := &Invitation{answers: make(chan *wire.InvitationAnswer, 1), lateAt: time.Now().Add(-time.Second)}
 		for range 64 {
 			i.answers <- &wire.InvitationAnswer{Attach: attach}
-			require.Same(t, attach, i.awaitAttach())
+			require.Same(t, attach, i.AwaitAttach())
 		}
-		require.Nil(t, i.awaitAttach())
+		require.Nil(t, i.AwaitAttach())
 	})
 }
 
@@ -34,9 +34,9 @@ func TestAHandoffSoonGivesUpOnASiteThatDoesNotAnswer(t *testing.T) {
 		fleet, network := func() *topology.Topology { return layout }, hub.Join("r0-s0")
 		caller := route.NewCaller(route.Config{Site: "r0-s0", Network: network, Topology: fleet, Table: route.NewTable()})
 		defer caller.Close()
-		g := &Server{config: Config{Site: "r0-s0", Network: network, Topology: fleet, Caller: caller}, invitations: map[uint64]chan *wire.InvitationAnswer{}}
+		n := New(Config{Site: "r0-s0", Network: network, Topology: fleet, Caller: caller})
 		began := time.Now()
-		require.Nil(t, g.invite("next@r2-s0", "home", "home/key", began.Add(time.Minute), began))
+		require.Nil(t, n.Invite("next@r2-s0", "home", "home/key", began.Add(time.Minute), began))
 		require.Less(t, time.Since(began), 2*time.Second)
 	})
 }
