@@ -239,7 +239,6 @@ func freeRoom(seats []*seat) (free int) {
 	return free
 }
 
-
 // wantedHeirs is how many members each of one region's cells should have.
 func wantedHeirs(open []*seat, cells []Demand, everywhere bool) []int {
 	need, free := 0, freeRoom(open)+1
