@@ -148,6 +148,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 
 ## Testing and reviews
 
+- [The layout of the node](layout-of-the-node.md): what left the gateway and the host, and what could not.
 - [What the simulator found](simulator.md): its bugs and blind spots.
 - [Checking millions of operations without a search](history-checker.md): how drills judge a history.
 - [The test network](test-network.md): namespaces with real delay and loss.

@@ -24,7 +24,7 @@ lost region causes no stampede on the directory.
 **Maps spread by gossip between fixed neighbours.** Polling the parents would put 3,000 nodes on
 the 5 root voters. Random peers would cost a handshake for each new peer. Each node has at most
 five neighbours, sends one of them its versions every 2 s and all of them news, and pulls a map
-only when it is behind. In `internal/node/mapcache`'s test, one change reaches 40 sites with at most 45
+only when it is behind. In `internal/net/mapcache`'s test, one change reaches 40 sites with at most 45
 transfers. Whole maps travel, not differences: 18 kB for a region of 200 sites, 42 kB for the root of 3,000.
 
 **A retired region's cells are adopted, not emptied.** Moving every home out and deleting the cells

@@ -11,4 +11,4 @@
   A site also said "slow" for as long as the cell kept answering that it was starved, until that [was bounded](stuttering-leader.md).
 - **Cost:** an owner that is only slow can stay in doubt on a starved cell, beside a standby that does better.
 - **Tests:** `TestABurdenKeepsACutOwnerOnlyWhileNoHeirCouldTakeOver` and `TestABurdenedCellKeepsItsSlowOwnersThoughOneSessionDoesWell` in `internal/core/liveness`,
-  and `TestWritesThatComeAnewDoNotHideAFruitlessWay` in `internal/node/route`.
+  and `TestWritesThatComeAnewDoNotHideAFruitlessWay` in `internal/net/route`.

@@ -7,4 +7,4 @@
   committed what it lacks, or if their entries prove to be another group's.
 - **Cost:** in that one upgrade, a voter that was behind copies the state again. Without proof, [an operator decides](upgrade-drops-only-good-disk.md).
 - **Left,** and [since fixed](lagging-foreign-030-disk-follows.md): a foreign log of the same term that ends among the group's last, uncommitted entries, where checkpoints leave nothing to compare.
-- **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/node`.
+- **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/server`.

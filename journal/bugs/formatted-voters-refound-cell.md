@@ -8,4 +8,4 @@
 - **Cost:** founding needs two of five other sites to run, and a late group needs its parent. Each map changes once more after founding or an upgrade.
   A node of an earlier founding that still runs keeps the new one from starting.
 - **Left:** a group whose founders are all formatted before its parent has ever seen it led.
-- **Test:** `TestFormattedVotersFoundNoCellOfARunningCluster` in `internal/node`.
+- **Test:** `TestFormattedVotersFoundNoCellOfARunningCluster` in `internal/server`.

@@ -12,4 +12,4 @@
   Hashing the state after a replay would compare this release's encoding with 0.3.0's.
 - **Cost:** in that one upgrade, a true disk with no birthmark in common with enough others is copied again, or needs a vouch if the group cannot do without it. Status now says so. A rebooted voter that is kin keeps its files, which it did not before.
 - **What cannot be told:** a cluster that was started on copies of this one's folders has its birthmarks, as it would have its stamps. Only differing entries show it.
-- **Tests:** the case, `TestAForeignDiskThatIsBehindFollowsNobody` in `internal/node`, and in its `host` `TestOnlyTrueDisksAreAdmittedAndNoWriteLosesItsLastCopies`, which tries every group of five from nine kinds of disk.
+- **Tests:** the case, `TestAForeignDiskThatIsBehindFollowsNobody` in `internal/server`, and in `internal/core/probation` `TestOnlyTrueDisksAreAdmittedAndNoWriteLosesItsLastCopies`, which tries every group of five from nine kinds of disk.

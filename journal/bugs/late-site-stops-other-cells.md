@@ -5,4 +5,4 @@
 - **Cause:** [the fix for formatted voters](formatted-voters-refound-cell.md) made it wait for that parent.
 - **Fix:** if the parent does not answer, and the root has never seen it led, the cell is new.
 - **Cost:** such a cell starts about 3 s late.
-- **Test:** `TestACellStartsWhileItsRegionsQuorumLacksAFounder` in `internal/node`.
+- **Test:** `TestACellStartsWhileItsRegionsQuorumLacksAFounder` in `internal/server`.

@@ -19,7 +19,7 @@
 - **Open:** such loss can still evict an owner that saves a write now and then (`cases/failover/heavy-loss-evicts-writers`, expected to fail). In two runs 8 of 15 owners
   lost their records 1.5 to 8.8 s after a saved write. We tried no fix. The attempts above took away what a late save earns, and the longest gaps leave under 2 s to give back.
 - **Cost:** a session whose writes each take over 6.5 s can lose its leases, even with a long TTL.
-- **Tests:** `TestAWordFromTheLeaderIsNoSavedWrite`, `TestWritesThatComeAnewDoNotHideAFruitlessWay` and `TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart` in `internal/node/route`,
+- **Tests:** `TestAWordFromTheLeaderIsNoSavedWrite`, `TestWritesThatComeAnewDoNotHideAFruitlessWay` and `TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart` in `internal/net/route`,
   `TestAMoveProvesNoWayUntilAWriteIsDealtWith` in `client`, and `TestLossStaysHeavyUntilFewAreLost` in `internal/core/replica`.
 
 An independent test had also seen a record kept for 22 s under a one-way delay of 5 s, and under the loss of packets over 300 bytes. `failover/long-delay-keeps-leases` and

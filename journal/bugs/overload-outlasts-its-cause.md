@@ -23,5 +23,5 @@ A replica that never caught up was probably a follower of such a cell: each new 
 - **Tried first:** with no guests, second relays, direct renewals or extra threads at all, the calm held, and the return still brought the elections. Halving the datagrams alone did not help either.
 - **Cost:** a starved leader that dies is replaced after 5.1 s, or 3.1 s with its region, and not 1.1 s. A starved cell's writes take up to 0.3 s longer, and its confirmations 0.2 s.
 - **Left:** the fleet still loses up to half of its throughput for a while after the return, 40 s in the worst run, with many leases in doubt. A Python session has no part in this.
-- **Tests:** `TestAStarvedCellGetsHalfTheDigests` and `TestASiteSpendsNoRemedyOnStarvedCells` in `internal/core/liveness`, `TestAStarvedGroupIsSentLess` in `internal/node/route`,
+- **Tests:** `TestAStarvedCellGetsHalfTheDigests` and `TestASiteSpendsNoRemedyOnStarvedCells` in `internal/core/liveness`, `TestAStarvedGroupIsSentLess` in `internal/net/route`,
   `TestAStarvedLeaderIsKeptUntilItDies` in the simulator, and the drill `starved-return`. The rules for threads, hubs, handovers and the client's neighbours have no test of their own.

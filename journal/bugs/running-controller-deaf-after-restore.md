@@ -5,4 +5,4 @@
 - **Cause:** the library ignored attachments below the old cluster's last.
 - **Fix:** see [old-lease-resumes-after-restore](old-lease-resumes-after-restore.md).
 - **Cost:** the same.
-- **Test:** `TestClientsThatOutliveTheirCluster` in `internal/node`.
+- **Test:** `TestClientsThatOutliveTheirCluster` in `internal/server`.

@@ -11,7 +11,7 @@
   With syncs of up to 1 s nothing changes.
 - **Measured:** the cut owner and the late one were replaced after 9.4 s. No writer with a TTL of up to 10 s lost a lease with syncs of 0.9, 1.5, 3 or 6 s, in a stall of 20 s, or when the leader was killed at 1.5 or 3 s.
 - **Cost:** a field in the peer protocol. While disks are slow, one such reply in 3.9 s keeps an owner that hears nothing else.
-- **Tests:** `TestAWriteThatWaitsForSlowDisksIsNoFaultOfTheWay` in `internal/node/route`, `TestAClientsUnsavedWriteIsNotHeldAgainstItWhileDisksHoldThatUp` in `internal/node/gateway`,
+- **Tests:** `TestAWriteThatWaitsForSlowDisksIsNoFaultOfTheWay` in `internal/net/route`, `TestAClientsUnsavedWriteIsNotHeldAgainstItWhileDisksHoldThatUp` in `internal/node/gateway`,
   `TestALeaderThatWaitsForSlowDisksIsNotStalled` in `internal/core/replica`, and `TestLeadershipStaysWhileDisksAreSlow` in the simulator.
 
 ## Open

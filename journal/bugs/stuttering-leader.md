@@ -16,7 +16,7 @@
 - **Left:** a leader that kept pausing gave owners their 7 s again, which is [fixed since](excuses-for-cut-owners.md). A site whose renewals a starved cell leaves unanswered too, as heavy loss might,
   can still pass for slow. A starved leader stays if its only successors are starved. The first of those [has a case](lossy-owner-passes-for-slow.md).
 - **Tests:** `TestAStarvedLeaderWithoutTCPIsWaitedForOnlyOnce` and `TestAStarvedLeaderHandsOverAcrossALinkThatHasFailed` in the simulator, `TestTheWaitForAStarvedLeaderEndsWithIt` in `internal/core/liveness`,
-  `TestStarvationOnlyPutsOffTheVerdictOnAWay` in `internal/node/gateway`, and `TestAStarvedLeaderIsGoneRoundAtTheFirstTry` in `internal/node/route`.
+  `TestStarvationOnlyPutsOffTheVerdictOnAWay` in `internal/node/gateway`, and `TestAStarvedLeaderIsGoneRoundAtTheFirstTry` in `internal/net/route`.
 
 ## Starved fleets
 

@@ -8,7 +8,7 @@
   A replica that is found out speaks against the others on its disk: in the test an idle region quorum's foreign log passed, and spread its cluster's addresses.
   The test also showed that a voter with an empty disk was not counted as heard, so that nothing was compared.
 - **Cost:** in that one upgrade, an old image beside two laggards needs an operator too.
-- **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/node`.
+- **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/server`.
 
 ## Laggards ended the dispute
 
@@ -20,4 +20,4 @@
 - **Failed attempts, on paper:** counting an emptied disk against every other stops a group that has two honestly empty ones. Ignoring logs that are not borne out lets a foreign disk that is *behind* follow a true leader.
 - **Cost:** a last good disk among old ones always needs `admin vouch`. It used to get through in four runs of five, by this very bug, so `restore/upgrade-drops-only-good-disk` now vouches when the log asks for it.
 - **What cannot be told:** a foreign log that ends among the true logs' uncommitted entries, where checkpoints or differing terms leave no hash to compare. A true voter could have a log with the same positions, and 0.3.0 wrote no cluster's name. The promises assumed it away, until [contents replaced positions](lagging-foreign-030-disk-follows.md).
-- **Tests:** `TestALaggardKeepsItsFilesBesideForeignDisks` in `internal/node`, and `TestNoForeignDiskOutlastsTheLaggards` in its `host`.
+- **Tests:** `TestALaggardKeepsItsFilesBesideForeignDisks` in `internal/server`, and `TestNoForeignDiskOutlastsTheLaggards` in `internal/core/probation`.

@@ -6,4 +6,4 @@
 - **Fix:** a disk that is ahead is set aside only if its entries prove it foreign. Otherwise it is [disputed](two-foreign-030-disks-win.md), and the group waits for an operator.
 - **Cost:** that wait, also for one foreign disk if checkpoints leave nothing to compare. Only the node's log says why.
 - **Left at first:** the dispute [ended if two laggards set their own files aside](two-foreign-030-disks-win.md#laggards-ended-the-dispute).
-- **Test:** `TestTheLastGoodUnstampedDiskIsKept` in `internal/node`.
+- **Test:** `TestTheLastGoodUnstampedDiskIsKept` in `internal/server`.
