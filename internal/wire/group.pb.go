@@ -1483,6 +1483,8 @@ type Heartbeat struct {
 	History *History `protobuf:"bytes,51,opt,name=history,proto3" json:"history,omitempty"`
 	// The receiver's view that the sender is copying.
 	Copying uint64 `protobuf:"varint,52,opt,name=copying,proto3" json:"copying,omitempty"`
+	// Set while the sender copies the state from any replica: that checkpoint's index, or zero before the first chunk.
+	CopyIndex *uint64 `protobuf:"varint,54,opt,name=copy_index,json=copyIndex,proto3,oneof" json:"copy_index,omitempty"`
 	// The sender's disk is used up, or has lately had no room for a copy of the state.
 	Exhausted bool `protobuf:"varint,53,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	// The sender's clock; the newest such reading of the receiver's that it has had; and how long ago that came.
@@ -1761,6 +1763,13 @@ func (x *Heartbeat) GetHistory() *History {
 func (x *Heartbeat) GetCopying() uint64 {
 	if x != nil {
 		return x.Copying
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetCopyIndex() uint64 {
+	if x != nil && x.CopyIndex != nil {
+		return *x.CopyIndex
 	}
 	return 0
 }
@@ -3530,7 +3539,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xee\t\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xa1\n" +
+	"\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3568,7 +3578,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aapplied\x180 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
-	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
+	"\acopying\x184 \x01(\x04R\acopying\x12\"\n" +
+	"\n" +
+	"copy_index\x186 \x01(\x04H\x00R\tcopyIndex\x88\x01\x01\x12\x1c\n" +
 	"\texhausted\x185 \x01(\bR\texhausted\x12\x17\n" +
 	"\asent_ms\x18P \x01(\x04R\x06sentMs\x12\x17\n" +
 	"\aecho_ms\x18Q \x01(\x04R\x06echoMs\x12\x17\n" +
@@ -3581,7 +3593,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\rled_slowly_ms\x18V \x01(\rR\vledSlowlyMs\x12\x12\n" +
 	"\x04full\x18W \x01(\bR\x04full\x126\n" +
 	"\n" +
-	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
+	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterB\r\n" +
+	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
@@ -3832,6 +3845,7 @@ func file_wire_group_proto_init() {
 		return
 	}
 	file_wire_permit_proto_init()
+	file_wire_group_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7,9 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"example.com/kestrel/internal/core/replica/raftlog"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -26,7 +23,7 @@ const (
 	// Behind its checkpoint a replica keeps at most this many checkpoints' worth of log in memory,
 	// and a leader the second figure for a live follower that stands still.
 	checkpointsKept, maxCheckpointsKept = 4, 48
-	// For a follower that is catching up it keeps this much, in memory or on disk. Past that the follower starts a new snapshot.
+	// For a peer that is catching up each keeps this much, in memory or on disk. Past that the peer starts a new snapshot.
 	defaultHeldLogBytes = 1 << 30
 )
 
@@ -145,50 +142,11 @@ func (r *Replica) compact(previous uint64) {
 	for _, entry := range slices.Backward(entries) {
 		index, size := entry.GetIndex(), len(entry.Data)+raftlog.EntryOverheadBytes
 		spare := index <= previous || *kept >= checkpointsKept*r.CheckpointBytes
-		if spare && index <= min(wanted, awaited) || index <= awaited && *kept >= maxCheckpointsKept*r.CheckpointBytes || *kept+size > limit {
+		if spare && index <= wanted || index <= awaited && *kept >= maxCheckpointsKept*r.CheckpointBytes || *kept+size > limit {
 			r.log.Spill(entries[:index-first+1], awaited)
 			must(r.log.Compact(index))
 			return
 		}
 		*kept += size
 	}
-}
-
-// logNeeded returns the index after which some live follower wants the log, and that after which
-// one needs it that is making progress, through a snapshot or through the log. Either may be the greatest index.
-func (r *Replica) logNeeded() (wanted, awaited uint64) {
-	wanted, awaited = math.MaxUint64, math.MaxUint64
-	if r.role != raft.StateLeader {
-		return wanted, awaited
-	}
-	first, _ := r.log.FirstIndex()
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		p := r.peer(r.membership.Site(id))
-		if p == nil {
-			return
-		}
-		if progress.Match != p.matched {
-			p.matched, p.matchedAt = progress.Match, r.now
-		}
-		// The follower need not be heard: it sends no heartbeat while it loads a large snapshot.
-		if copied := r.snapshots.readBy(p.Site); copied > progress.Match && copied+1 >= first {
-			awaited = min(awaited, copied)
-		} else if p.Heard() && progress.Match+1 >= first {
-			if wanted = min(wanted, progress.Match); r.now-p.matchedAt < snapshotPatience {
-				awaited = min(awaited, progress.Match)
-			}
-		}
-	})
-	return wanted, awaited
-}
-
-// logToKeep is the index after which the disk should keep the log beyond a checkpoint, or the greatest if it should not.
-// It does so for a follower that is a whole checkpoint behind, in at most half of the room that it has to spare.
-func (r *Replica) logToKeep() uint64 {
-	_, awaited := r.logNeeded()
-	kept := r.log.SpilledBytes() + r.footprint.kept
-	if awaited > r.table.saved.Index || awaited < r.log.KeptAfter() || kept > r.HeldLogBytes || r.log.SpilledBytes()/2 > r.footprint.Disk {
-		return math.MaxUint64
-	}
-	return awaited
 }

@@ -46,8 +46,8 @@ type fetch struct {
 	request      *wire.SnapshotRequest
 	// wantedAt and askedAt are when the request was first and last sent, and heardAt when a chunk last came.
 	wantedAt, askedAt, heardAt time.Duration
-	// appended is the replica's when the copy began.
-	appended uint64
+	// appended is the replica's when the copy began, and index that of the checkpoint once a chunk has come.
+	appended, index uint64
 	// writing is set while a chunk is on its way to the disk, staged from the last chunk on, and
 	// installing once Raft has accepted the snapshot.
 	writing, staged, installing bool
@@ -83,7 +83,7 @@ func (s *snapshots) readBy(site string) uint64 {
 // onChunkRequest answers another replica's request for a chunk, at once unless it is paced.
 func (r *Replica) onChunkRequest(from string, request *wire.SnapshotRequest) {
 	p := r.peer(from)
-	if p != nil && !p.appends.AdmitChunk(request) {
+	if p != nil && (!p.appends.AdmitChunk(request) || r.putsOffCopy(p, request)) {
 		return
 	}
 	chunk := r.readChunk(from, request, false)
@@ -176,6 +176,10 @@ func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 		site: from, leader: announcement.GetFrom(), term: announcement.GetTerm(),
 		request: &wire.SnapshotRequest{Bytes: firstChunkBytes}, wantedAt: r.now, heardAt: r.now, appended: r.appended,
 	}
+	// They must hear of it before they drop more of the log.
+	for _, p := range r.peers {
+		p.heartbeatDue = true
+	}
 	r.askForChunk()
 }
 
@@ -191,6 +195,14 @@ func (s *snapshots) copying(site string) uint64 {
 		return 0
 	}
 	return s.fetch.request.GetView()
+}
+
+// copyIndex is nil unless a copy is under way.
+func (s *snapshots) copyIndex() *uint64 {
+	if s.fetch == nil || s.founding() {
+		return nil
+	}
+	return new(s.fetch.index)
 }
 
 // nextChunkBytes asks for what the link carries in chunkTime.
@@ -228,6 +240,7 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 		r.abandonFetch()
 		return
 	}
+	f.index = chunk.Checkpoint.Index
 	took := r.now - f.wantedAt
 	r.snapshots.slowness = min(max(took-chunkTime, 0), slowestChunk)
 	write := StateWrite{Generation: r.identity.Generation + 1, Clear: len(chunk.From) == 0}

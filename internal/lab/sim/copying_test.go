@@ -82,3 +82,40 @@ func TestACopyEndsOnASlowLink(t *testing.T) {
 		s.await(3*time.Minute, "the copy", func() bool { return slow.working(0) })
 	})
 }
+
+// The voters save their checkpoints at different moments, so the seeds differ in whose is the newest.
+func TestAVoterCopiesTheStateOnceWhoeverLeads(t *testing.T) {
+	for name, change := range map[string]func(s scene){
+		"the leader resigns during the copy": func(s scene) {
+			s.await(time.Minute, "half of the copy", func() bool { return s.staged("D1") > 700 })
+			s.byName["A1"].members[0].core.Resign()
+		},
+		"the leader dies after it": func(s scene) {
+			s.awaitMoment(time.Minute, "the copy", func() bool { return s.counts.Snapshots > 0 })
+			s.byName["A1"].crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := plainShape()
+			fleet.checkpointBytes = 300
+			for seed := range uint64(2) {
+				scriptIn(t, fleet, seed, func(s scene) {
+					s.lagBehind(s.byName["D1"])
+					s.network.split(s.at("D1"), s.sites)
+					stop := s.writeOn()
+					s.runFor(3 * time.Second)
+					s.network.heal()
+					change(s)
+					s.await(10*time.Second, "the next leader", s.leads(s.at("B1", "C1", "E1")))
+					s.await(2*time.Minute, "D1 to catch up", s.caughtUp("D1"))
+					require.Equal(t, 1, s.counts.Snapshots)
+					stop()
+					for _, voter := range s.at("B1", "C1", "E1") {
+						disk := voter.images[0]
+						s.await(30*time.Second, "the log to go", func() bool { return disk.log[disk.checkpoint().Index] == nil })
+					}
+				})
+			}
+		})
+	}
+}

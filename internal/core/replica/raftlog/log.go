@@ -53,7 +53,7 @@ func Bytes(entries []*raftpb.Entry) (bytes int) {
 	return bytes
 }
 
-// spill is the log before that in memory which a leader still has on disk, for a follower that is catching
+// spill is the log before that in memory which a replica still has on disk, for a peer that is catching
 // up. Without it one whose copy outlasts the memory would start again for as long as the writes go on.
 type spill struct {
 	// keptAfter is the index after which the disk has been told to keep the log.
