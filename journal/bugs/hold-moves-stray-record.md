@@ -7,5 +7,5 @@
 - **Fix:** the cell keeps the old pool with a pushed record until its first write. A release that says `declined` puts it back, for all of a bundle or none. `hold` and Python say so.
   The client must say it: a controller that has taken a record up also gives it to the pool unwritten, after a handoff whose outcome is unknown.
 - **A process that died or closed before it had declined** left the record in its own pool. That was [fixed later](../facts-in-the-cell.md#a-record-that-changes-pools).
-- **Cost:** a field in the API and in saved records, and the log format `FormatWholeLots`.
+- **Cost:** a field in the API and in saved records, and the log format of 0.5.0.
 - **Tests:** `TestADeclinedBundleReturnsToThePoolThatItCameFrom`, `TestABundleThatIsPartCancelledAndPartDeclinedStaysInOnePool`, and Python's `test_a_handed_record_goes_back_to_its_own_pool`.

@@ -6,5 +6,5 @@
 - **Fix:** at every grant the cell tells each queued request that cannot recall the record from its new owner. The notice is a `REVOKED` event with the request's ID.
   Its client cancels and asks again, and so gets `ErrHeld`. The cell leaves the place in the queue to that cancel, which shows that the request had no effect, and lets an `Acquire` that shares the place keep it.
   A Go `Request` that shares a place ends with `ErrUnknown`, since its recall stands.
-- **Cost:** the log format `FormatWholeLots`. A program that uses the API directly and ignores the event waits as before.
+- **Cost:** the log format of 0.5.0. A program that uses the API directly and ignores the event waits as before.
 - **Tests:** `TestARequestEndsWhenItsRecordIsHandedToAnotherPool`, `TestAnAcquireKeepsThePlaceThatARequestForAnotherPoolsRecordHasUsed`, and Python's `test_a_request_ends_when_its_record_is_handed_to_another_pool`.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -39,7 +38,7 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 	if c == nil {
 		return result
 	}
-	if s.current() {
+	if s.has(sessionsFollowHomes) {
 		result.Epoch = h.Epoch
 	}
 	if acquire.Unnumbered && c.left(operation) {
@@ -70,7 +69,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 	case r.owner == mine.claim:
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 	case r.held(), r.contested(), r.gathering && (mine.recall || awaited(r) || mine.inherits(r)):
-		if !s.legacy() {
+		if s.has(bundleLots) {
 			mine.bundle = strings.Clone(acquire.Bundle)
 		}
 		s.enqueue(r, mine, acquire.Queue, result)
@@ -96,7 +95,7 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 	for _, mate := range s.heldLot(r) {
 		s.reindex(mate, func() {
 			mate.commit()
-			if s.format >= replica.Format060 {
+			if s.has(keptLeasesStay) {
 				mate.formerPool = nil
 			}
 			if mate.origin, mate.acquired, mate.inherited = "", 0, false; mate.owner.Controller.Failback {
@@ -175,7 +174,7 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 	for _, m := range acquire.Create {
 		r := s.create(h, m.Key)
 		s.setBundle(r, acquire.Bundle)
-		if s.current() {
+		if s.has(createdWithValues) {
 			// A watcher must not see the record before it has its value.
 			s.startLease(r, to, how)
 			s.put(r, m.Value)
@@ -198,7 +197,7 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 	case slices.ContainsFunc(r.queue, func(w waiter) bool { return w.claim == mine.claim }):
 		result.Code = wire.Code_QUEUED
 	case !queue || r.owner.session == mine.session:
-		result.Code, result.Owner, result.AskAgain = wire.Code_HELD, r.ownerName(), r.owner.session == mine.session && s.current()
+		result.Code, result.Owner, result.AskAgain = wire.Code_HELD, r.ownerName(), r.owner.session == mine.session && s.has(askingAgain)
 	case holder != nil:
 		result.Code, result.Owner = wire.Code_HELD, holder.name
 	case s.queueFull(r, mine.session):
@@ -216,7 +215,7 @@ func (s *State) queueFull(r *record, c *session) bool {
 	if len(r.queue) < limits.QueueLength {
 		return false
 	}
-	if s.format < replica.Format060 {
+	if !s.has(furtherPlaces) {
 		return true
 	}
 	waiting := map[*session]bool{}
@@ -232,7 +231,7 @@ func (s *State) queueFull(r *record, c *session) bool {
 // turn is the place of a waiter that has so many before it. A request passes those of other pools: it would recall
 // the record for them, and could not recall it from them.
 func (s *State) turn(r *record, mine waiter, before int) int {
-	if s.format < replica.FormatWholeLots || !mine.recallsFrom(s.holder(r)) {
+	if !s.has(requestsFirst) || !mine.recallsFrom(s.holder(r)) {
 		return before
 	}
 	if i := slices.IndexFunc(r.queue[:before], func(w waiter) bool { return w.Controller.Pool != mine.Controller.Pool }); i >= 0 {
@@ -258,7 +257,7 @@ func (s *State) holder(r *record) *session {
 	if r.held() {
 		return r.owner.session
 	}
-	if r.gathering && s.format >= replica.FormatWholeLots {
+	if r.gathering && s.has(requestsFirst) {
 		for _, mate := range r.mates() {
 			if mate.held() && mate.owner.id == r.lastOwner {
 				return mate.owner.session
@@ -292,7 +291,7 @@ func (s *State) heedRequests(r *record) {
 // tellUnheeded follows a grant. A request that cannot recall the record from its new owner would wait for good,
 // so its client is told to cancel it and ask again. It keeps its place until then, which an acquire may share.
 func (s *State) tellUnheeded(r *record) {
-	if s.format < replica.FormatWholeLots {
+	if !s.has(requestsFirst) {
 		return
 	}
 	for _, w := range r.queue {

@@ -77,7 +77,7 @@ func (s *State) beginRestore(h *home, step *wire.MoveStep) *wire.Result {
 		return s.revive(h, step)
 	case h == nil:
 	// All closed homes have one source, and a home whose closing was called off may be closed again.
-	case h.Source == page.Source && (h.Phase != wire.HomeState_REFUSED || step.Epoch <= h.Epoch || !s.current()):
+	case h.Source == page.Source && (h.Phase != wire.HomeState_REFUSED || step.Epoch <= h.Epoch || !s.has(repeatedRestores)):
 		return &wire.Result{}
 	case h.serving() && h.Records > 0:
 		return failure(wire.Code_HELD, "home %q has records", step.Home)

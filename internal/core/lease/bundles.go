@@ -43,7 +43,7 @@ func (s *State) setBundle(r *record, bundle string) {
 // hold are another tenant's, and do not count.
 func (s *State) bundleTakes(h *home, bundle string, controller *wire.Controller, more int) bool {
 	mates := h.bundles[bundle]
-	if len(mates)+more > limits.BundleRecords && !s.legacy() {
+	if len(mates)+more > limits.BundleRecords && s.has(tenantPrefixes) {
 		mates = matching(mates, func(mate *record) bool { return s.allows(controller, mate.key) })
 	}
 	return len(mates)+more <= limits.BundleRecords
@@ -68,7 +68,7 @@ func (r *record) mates() []*record {
 
 // heldLot lists what moves with a record that has an owner.
 func (s *State) heldLot(r *record) []*record {
-	if s.legacy() {
+	if !s.has(bundleLots) {
 		return []*record{r}
 	}
 	return matching(r.mates(), func(mate *record) bool { return mate.owner.session == r.owner.session })
@@ -90,7 +90,7 @@ func (r *record) gathered(from SessionID) []*record {
 // their owner has been asked for.
 func (s *State) giveUp(leaving []*record) {
 	first := leaving[0]
-	if first.bundle == "" || s.legacy() {
+	if first.bundle == "" || !s.has(bundleLots) {
 		s.passOn(leaving)
 		return
 	}
@@ -123,7 +123,7 @@ func (s *State) gather(mates []*record, from SessionID) {
 func (s *State) arrived(lot []*record) {
 	s.keepPool(lot)
 	for _, r := range lot {
-		r.together = len(lot) > 1 && r.held() && !s.legacy()
+		r.together = len(lot) > 1 && r.held() && s.has(bundleLots)
 		s.heedRequests(r)
 	}
 }
@@ -131,7 +131,7 @@ func (s *State) arrived(lot []*record) {
 // joinRecall follows the grant of a record that its owner has added to a lot. The owner may not know
 // yet that the lot is recalled, and the record must leave with the rest.
 func (s *State) joinRecall(r *record) {
-	if !s.current() {
+	if !s.has(joinedRecalls) {
 		return
 	}
 	mates := r.mates()

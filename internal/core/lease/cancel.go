@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -22,7 +21,7 @@ func (s *State) grantLabelled(r *record, to claim, how way, label string) {
 	if label != "" && label != r.bundle {
 		s.setBundle(r, label)
 	}
-	if s.grant(r, to, how); to.acquire != 0 && s.current() {
+	if s.grant(r, to, how); to.acquire != 0 && s.has(fullCancels) {
 		r.provisional, r.before = true, compact(before)
 		s.joinRecall(r)
 	}
@@ -32,7 +31,7 @@ func (s *State) grantLabelled(r *record, to claim, how way, label string) {
 // owe its pool to one, and a cancel must not take part of it back to the old.
 func (s *State) keepPool(lot []*record) {
 	i := slices.IndexFunc(lot, func(r *record) bool { return r.held() && r.owner.acquire == 0 })
-	if i < 0 || s.format < replica.FormatWholeLots {
+	if i < 0 || !s.has(fullCancels) {
 		return
 	}
 	for _, r := range lot {
@@ -55,7 +54,7 @@ func (s *State) outlastCancel(r *record) {
 // pool, unless some of the lot has been used.
 func (s *State) sharePool(undone *record) {
 	pool := undone.pool
-	if pool == "" || s.format < replica.FormatWholeLots {
+	if pool == "" || !s.has(fullCancels) {
 		return
 	}
 	lot := matching(s.leavingLot(undone), func(r *record) bool { return r.pool != "" && (r.together || r.gathering) })
@@ -84,19 +83,19 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 	if cancel.Acquire == 0 && cancel.Fence != 0 {
 		return s.endWithdrawn(id, cancel)
 	}
-	if s.current() {
+	if s.has(fullCancels) {
 		s.void(h, id, cancel)
 	} else {
 		s.keepReceipt(cancel.Acquire, cancelledIn(h))
 	}
 	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
 	mine := func(w waiter) bool { return w.claim == cancelled }
-	result := &wire.Result{Late: s.current() && (r == nil || !slices.ContainsFunc(r.queue, mine))}
+	result := &wire.Result{Late: s.has(fullCancels) && (r == nil || !slices.ContainsFunc(r.queue, mine))}
 	if r == nil || cancel.Acquire == 0 {
 		return result
 	}
 	s.dequeue(r, mine)
-	if s.legacy() {
+	if !s.has(undoneAcquires) {
 		if r.owner == cancelled {
 			s.vacate(r, true)
 		}
@@ -136,7 +135,7 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 // granted unheard, and its attachment expires. The record fails back under fence 9, and the cancel of 1 recalls that.
 // The push can reach the client after the cancel's answer, which must therefore name it. So must that of a repeated cancel.
 func (s *State) returnedTo(id SessionID, r *record) uint64 {
-	if s.format < replica.Format060 || !r.held() || r.owner.id != id {
+	if !s.has(returnedFences) || !r.held() || r.owner.id != id {
 		return 0
 	}
 	if r.owner.acquire != 0 || !r.recalled {
@@ -169,7 +168,7 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 		if r.origin, r.acquired = "", 0; r.next.to == caller {
 			r.next = succession{}
 		}
-		if unused && (returned || strayed || !r.held() && s.current()) {
+		if unused && (returned || strayed || !r.held() && s.has(fullCancels)) {
 			r.pool = before.GetPool()
 		}
 		if unused {
@@ -177,13 +176,13 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 		}
 		if r.provisional = false; !granted {
 			r.commit()
-		} else if s.format >= replica.Format060 {
+		} else if s.has(restoredOrigins) {
 			// The end of the lease would note this acquire as the one to which the restored origin is owed.
 			r.owner.acquire = 0
 		}
 	})
 	// An owner knows its record's label, so that stays until the lease is over.
-	if unused && s.current() && r.bundle != before.GetBundle() && (granted || !r.held() && !r.gathering) {
+	if unused && s.has(fullCancels) && r.bundle != before.GetBundle() && (granted || !r.held() && !r.gathering) {
 		s.regather(r, func() {
 			s.setBundle(r, before.GetBundle())
 			r.lastOwner = SessionID(before.GetLastOwner())

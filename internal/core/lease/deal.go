@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -55,7 +54,7 @@ func (s *State) deal(named *wire.Deal) {
 	budget, records := DealRecords, s.unsettled()
 	// Where owners' keys alternate, a large burst has runs only among the orphans.
 	left, _ := s.Backlog()
-	onlySettle := left > largeBurst && !s.legacy() && !s.adjoin(records)
+	onlySettle := left > largeBurst && s.has(dealsInRuns) && !s.adjoin(records)
 	for _, r := range s.largestFirst(records) {
 		lot, keeper := s.plainLot(r)
 		switch {
@@ -70,7 +69,7 @@ func (s *State) deal(named *wire.Deal) {
 		}
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(c *session) bool { return c.records.Len() == 0 })
-	if s.format >= replica.Format060 {
+	if s.has(passedOverCount) {
 		s.saved.PassedOver = uint64(s.ofEndedSessions())
 	}
 	for _, name := range slices.Sorted(maps.Keys(dealers)) {
@@ -87,7 +86,7 @@ func (s *State) deal(named *wire.Deal) {
 // largestFirst orders records by the size of their bundles, so that small lots do not take the only room
 // that a large one fits.
 func (s *State) largestFirst(records []*record) []*record {
-	if s.current() && slices.ContainsFunc(records, func(r *record) bool { return r.bundle != "" }) {
+	if s.has(dealtLots) && slices.ContainsFunc(records, func(r *record) bool { return r.bundle != "" }) {
 		slices.SortStableFunc(records, func(a, b *record) int { return len(b.mates()) - len(a.mates()) })
 	}
 	return records
@@ -96,7 +95,7 @@ func (s *State) largestFirst(records []*record) []*record {
 // plainLot returns what moves with a record of an ended session, unless something else than its pool
 // has a say in where that goes. Such a lot is spared a stay among the orphans.
 func (s *State) plainLot(r *record) (lot []*record, keeper *session) {
-	if r.held() || r.owner.session == nil || s.legacy() || r.bundle != "" && !s.current() {
+	if r.held() || r.owner.session == nil || !s.has(dealsInRuns) || r.bundle != "" && !s.has(dealtLots) {
 		return nil, nil
 	}
 	if lot = []*record{r}; r.bundle != "" {
@@ -122,7 +121,7 @@ func (s *State) unsettled() []*record {
 			if left <= 0 {
 				return false
 			}
-			if r.bundle == "" || s.legacy() {
+			if r.bundle == "" || !s.has(bundleLots) {
 				records, left = append(records, r), left-1
 			} else if name := r.lotName(); !seen[name] {
 				// To settle one record of a lot settles all.
@@ -131,7 +130,7 @@ func (s *State) unsettled() []*record {
 			}
 			return true
 		})
-		if !s.legacy() {
+		if s.has(dealsInRuns) {
 			slices.SortFunc(records[start:], func(a, b *record) int { return strings.Compare(a.key, b.key) })
 		}
 	}
@@ -175,7 +174,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 	var orphans []*record
 	seen, listed := map[lotName]bool{}, 0
 	p.orphans.Ascend(func(r *record) bool {
-		if r.bundle == "" || s.legacy() {
+		if r.bundle == "" || !s.has(bundleLots) {
 			if slices.ContainsFunc(heirs, func(h heir) bool { return h.room() > 0 && s.mayHold(h.session, r) }) {
 				orphans, listed = append(orphans, r), listed+1
 			}
@@ -195,9 +194,9 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 		}
 		lot, keeper := []*record{r}, (*session)(nil)
 		if r.bundle != "" {
-			if first := r.mates()[0]; s.legacy() && tried[first] {
+			if first := r.mates()[0]; !s.has(bundleLots) && tried[first] {
 				continue
-			} else if s.legacy() {
+			} else if !s.has(bundleLots) {
 				tried[first] = true
 			}
 			lot, keeper = s.orphanedLot(r)
@@ -210,7 +209,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 }
 
 func (s *State) runLength(heirs int) int {
-	if s.legacy() {
+	if !s.has(dealsInRuns) {
 		return 1
 	}
 	unsettled, orphans := s.Backlog()
@@ -220,12 +219,12 @@ func (s *State) runLength(heirs int) int {
 // orphanedLot returns the orphans that move with one, and an heir that has others with their label.
 func (s *State) orphanedLot(r *record) (lot []*record, keeper *session) {
 	for _, mate := range r.mates() {
-		if s.legacy() {
+		if !s.has(bundleLots) {
 			s.settle(mate)
 		}
 		if mate.orphan && mate.pool == r.pool && mate.lastOwner == r.lastOwner {
 			lot = append(lot, mate)
-		} else if mate.held() && mate.inherited && !revokedFrom(mate.owner.session, r) && (s.legacy() || mate.pool == r.pool && s.mayHold(mate.owner.session, r)) {
+		} else if mate.held() && mate.inherited && !revokedFrom(mate.owner.session, r) && (!s.has(bundleLots) || mate.pool == r.pool && s.mayHold(mate.owner.session, r)) {
 			keeper = mate.owner.session
 		}
 	}

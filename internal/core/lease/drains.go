@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -55,7 +54,7 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 			return failure(wire.Code_CANCELLED, "an operator's order has come since the map was read")
 		}
 		s.keepOffDuty(sitesOf(drain), drain.Undo)
-	} else if name+site != "" && s.current() {
+	} else if name+site != "" && s.has(lastingDrains) {
 		if refusal := s.keepDrain(drain); refusal != nil {
 			return refusal
 		}
@@ -73,7 +72,7 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 				if c.Draining = !drain.GetUndo() || s.keptDrained(c.Controller); drain.GetUndo() || drain.GetSuccessor() != 0 {
 					c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
 				}
-				c.DrainHeard, c.OffDuty = s.current(), false
+				c.DrainHeard, c.OffDuty = s.has(lastingDrains), false
 				s.heedDuty(c)
 			case c.OffDuty || !c.Draining:
 				c.Draining, c.OffDuty = !drain.GetUndo(), !drain.GetUndo()
@@ -125,7 +124,7 @@ func (s *State) awaitedOnDuty(r *record) bool {
 
 // awaitedOnlyOffDuty reports whether a lot has waiters, but none that would keep it, and none that has requested it.
 func (s *State) awaitedOnlyOffDuty(lot []*record) bool {
-	return s.format >= replica.Format060 && slices.ContainsFunc(lot, awaited) &&
+	return s.has(offDutyWaitersLast) && slices.ContainsFunc(lot, awaited) &&
 		!slices.ContainsFunc(lot, s.awaitedOnDuty) && !slices.ContainsFunc(lot, requested)
 }
 
@@ -138,7 +137,7 @@ func (s *State) heirComesFirst(lot []*record) bool {
 // sendOffDutyWaitersBack spares a lot that leaves a drained site a stay at another. If b is drained too, the queue
 // b c d becomes c d b.
 func (s *State) sendOffDutyWaitersBack(r *record) {
-	if s.format < replica.Format060 || r.recalled || !s.offDuty(r.owner.session) {
+	if !s.has(offDutyWaitersLast) || r.recalled || !s.offDuty(r.owner.session) {
 		return
 	}
 	place := func(w waiter) int {

@@ -122,7 +122,7 @@ func TestALateAttemptOfADrainDoesNotReverseItsUndoing(t *testing.T) {
 }
 
 func TestAnInheritedRecordJoinsThePoolOfAChosenSuccessor(t *testing.T) {
-	for format, want := range map[replica.Format]string{replica.Format050: "pool", replica.CurrentFormat: "next"} {
+	for format, want := range map[replica.Format]string{replica.Format040: "pool", replica.CurrentFormat: "next"} {
 		c := newCell(t)
 		c.SetFormat(format)
 		c.take(2, "h/1")

@@ -63,8 +63,12 @@ func replay(t *testing.T, release string, format replica.Format) (cells []*testC
 	return cells
 }
 
+func TestEntriesOf050KeepTheirMeaning(t *testing.T) {
+	require.NotEmpty(t, replay(t, "0.5.0", replica.Format050))
+}
+
 func TestEntriesOf040KeepTheirMeaning(t *testing.T) {
-	require.NotEmpty(t, replay(t, "0.4.0", replica.FormatMovedHeirs))
+	require.NotEmpty(t, replay(t, "0.4.0", replica.Format040))
 }
 
 func TestEntriesOf030KeepTheirMeaning(t *testing.T) {

@@ -84,7 +84,7 @@ func (s *State) noteEnd(c *session, cause wire.Episode_Cause, expiry *wire.Sessi
 		s.saved.Failovers++
 		s.saved.FailoverRecords += uint64(c.records.Len())
 	}
-	if s.legacy() {
+	if !s.has(episodeHistory) {
 		return
 	}
 	c.episode = s.beginEpisode(c, cause)
@@ -101,7 +101,7 @@ func (s *State) noteEnd(c *session, cause wire.Episode_Cause, expiry *wire.Sessi
 // noteLeaving is called as a record loses its owner, and finds the episode that it is part of.
 func (s *State) noteLeaving(r *record) {
 	switch c := r.owner.session; {
-	case c == nil || s.legacy():
+	case c == nil || !s.has(episodeHistory):
 	case c.ended:
 		if c.episode != nil && !c.episode.forgotten {
 			r.episode = c.episode
@@ -122,7 +122,7 @@ func (s *State) noteLeaving(r *record) {
 
 // notePlanned counts a held record into its owner's latest episode of a cause, or into a new one.
 func (s *State) notePlanned(r *record, cause wire.Episode_Cause) {
-	if r.episode != nil || s.legacy() {
+	if r.episode != nil || !s.has(episodeHistory) {
 		return
 	}
 	now := s.history.nowMs

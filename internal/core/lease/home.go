@@ -61,7 +61,7 @@ func (s *State) addHome(name string, floor uint64) *wire.Result {
 	h := s.homes[name]
 	if h == nil {
 		h = s.newHome(&wire.HomeState{Name: strings.Clone(name)})
-		if s.current() {
+		if s.has(revisionFloors) {
 			// A watcher of an earlier home of this name must not take the new changes for the next of its own.
 			h.Revision = floor
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/hostwire"
@@ -64,7 +63,7 @@ func (s *State) setListRevision(h *home, revision uint64) {
 }
 
 func (s *State) amendHosts(h *home, amend *hostwire.AmendHosts) *wire.Result {
-	if h == nil || s.format < replica.Format060 {
+	if h == nil {
 		return failure(wire.Code_INVALID, "there is no list of hosts to amend")
 	}
 	own := len(amend.Enrol)+len(amend.Remove) > 0

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -71,20 +70,20 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		if c.session == nil {
 			return nil
 		}
-		if !told[c.session] && !s.current() {
+		if !told[c.session] && !s.has(sessionsFollowHomes) {
 			told[c.session] = true
 			s.notify(c.session, &wire.Grant{Kind: wire.Grant_MOVING, Key: h.Name})
 		}
 		return &wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Controller: c.Controller, Identity: c.Identity}
 	}
 	records := s.recordsOf(h, maxRecords)
-	if !s.legacy() {
+	if s.has(bundleLots) {
 		// To settle one record may change its whole bundle, so none is parked yet.
 		for _, r := range records {
 			s.settle(r)
 		}
 	}
-	if s.current() {
+	if s.has(sessionsFollowHomes) {
 		s.tellMoving(h, step.Epoch, records)
 	}
 	for _, r := range records {
@@ -115,7 +114,7 @@ func (s *State) serve(h *home) {
 			return claim{}
 		}
 		c := s.sessions[SessionID(parked.Session)]
-		stayed := c != nil && (thawing || !owns && c.held > 0 && s.current())
+		stayed := c != nil && (thawing || !owns && c.held > 0 && s.has(sessionsFollowHomes))
 		if c == nil {
 			c = s.admit(SessionID(parked.Session), parked.Controller, parked.Identity)
 			s.adopt(c, h, true)
@@ -128,7 +127,7 @@ func (s *State) serve(h *home) {
 		return claim{c, parked.Acquire}
 	}
 	records := s.recordsOf(h, maxRecords)
-	if len(h.bundles) > 0 && !s.legacy() {
+	if len(h.bundles) > 0 && s.has(bundleLots) {
 		// A stream has a bundle's grants next to each other.
 		slices.SortStableFunc(records, func(a, b *record) int { return strings.Compare(a.bundle, b.bundle) })
 	}
@@ -143,17 +142,17 @@ func (s *State) serve(h *home) {
 			}
 			if r.orphan = r.owner.session == nil && r.pool != "" && !r.gathering; r.owner.session != nil {
 				r.position, r.quiet, r.repeated = s.nextPosition(r.owner.session, true), false, true
-				if r.inherited && s.current() && r.owner.Capacity < math.MaxUint32 {
+				if r.inherited && s.has(sessionsFollowHomes) && r.owner.Capacity < math.MaxUint32 {
 					r.owner.Capacity++
 				}
 			}
 		})
 		// A deal decides about a bundle that is contested.
-		if dealt := s.current() && r.orphan && r.bundle != ""; !r.held() && !r.gathering && awaited(r) && !dealt {
+		if dealt := s.has(dealtLots) && r.orphan && r.bundle != ""; !r.held() && !r.gathering && awaited(r) && !dealt {
 			s.vacate(r, true)
 		}
 	}
-	if s.current() {
+	if s.has(confinedSessions) {
 		// A certificate may have changed while its claims were parked.
 		for _, r := range records {
 			s.confine(r)
@@ -233,7 +232,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		saved.Pool, saved.Origin, saved.Owner = copies.name(saved.Pool), copies.name(saved.Origin), copies.claim(saved.Owner)
 		for i, waiter := range saved.Queue {
 			saved.Queue[i] = copies.claim(waiter)
-			saved.Queue[i].Heir = waiter.Heir && s.format >= replica.FormatMovedHeirs
+			saved.Queue[i].Heir = waiter.Heir && s.has(movedHeirs)
 		}
 		s.restore(r, saved)
 	}

@@ -27,7 +27,7 @@ func noticeKey(id SessionID, position uint64) string {
 // extend none of its leases here until it has read that.
 func (s *State) notify(c *session, grant *wire.Grant) {
 	c.Barrier = s.nextPosition(c, true)
-	if s.current() {
+	if s.has(countedClaims) {
 		c.MostClaims = max(c.MostClaims, uint32(c.held+len(c.waits)))
 	}
 	notice := &wire.SavedSession_Notice{Position: c.Barrier, Grant: grant}

@@ -14,7 +14,7 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 	}
 	// The steps of a move and the founding of a home guard themselves against repeats. Their IDs can
 	// be foreseen, so a receipt under one is a client's.
-	guarded := s.current() && (operation.GetMove() != nil || operation.GetAddHome() != nil)
+	guarded := s.has(guardedMoves) && (operation.GetMove() != nil || operation.GetAddHome() != nil)
 	if result := s.receipts.find(operation.Id); result != nil && !guarded {
 		// The cancel may have found no receipt only because the acquire's had been dropped.
 		if result.Code == wire.Code_CANCELLED && operation.Since < s.saved.Horizon {
@@ -136,7 +136,7 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 			}
 		}
 	}
-	if drain := operation.GetDrain(); drain.GetController()+drain.GetSite() != "" && result.Code == wire.Code_OK && s.current() {
+	if drain := operation.GetDrain(); drain.GetController()+drain.GetSite() != "" && result.Code == wire.Code_OK && s.has(lastingDrains) {
 		s.countDrained(drain, result)
 	}
 	if operation.GetRetirePool() != nil {

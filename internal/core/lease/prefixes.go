@@ -1,11 +1,9 @@
 package lease
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -26,10 +24,10 @@ func (s *State) allows(controller *wire.Controller, key string) bool {
 
 // covers reads a prefix as the entry's release did. Before 0.6.0 it was plain text, so that "nyc" covered nyc2/a.
 func (s *State) covers(prefix, key string) bool {
-	if s.format >= replica.Format060 {
+	if s.has(wholePrefixes) {
 		return limits.Covers(prefix, key)
 	}
-	return strings.HasPrefix(key, prefix) || !s.legacy() && limits.Covers(prefix, key)
+	return strings.HasPrefix(key, prefix) || s.has(tenantPrefixes) && limits.Covers(prefix, key)
 }
 
 // mayHold reports whether a session's prefixes cover all of some records.
@@ -54,19 +52,6 @@ func (s *State) recertify(c *session, prefixes []string) {
 	}
 }
 
-// rereadPrefixes makes the first entry of 0.6.0 narrow every session, whose prefixes now cover less.
-func (s *State) rereadPrefixes() {
-	if s.saved.WholePrefixes || s.format < replica.Format060 {
-		return
-	}
-	s.saved.WholePrefixes = true
-	for _, id := range slices.Sorted(maps.Keys(s.sessions)) {
-		if c := s.sessions[id]; len(c.Controller.Prefixes) > 0 {
-			s.recertify(c, c.Controller.Prefixes)
-		}
-	}
-}
-
 // confine does what recertify does for one record, whoever holds or awaits it.
 func (s *State) confine(r *record) {
 	s.turnAway(r, false, func(w waiter) bool { return !s.mayHold(w.session, r) })
@@ -76,7 +61,7 @@ func (s *State) confine(r *record) {
 }
 
 func (s *State) recallOutside(r *record) {
-	r.owner.Overreaching = s.current()
+	r.owner.Overreaching = s.has(confinedSessions)
 	s.unsaved.session(r.owner.id)
 	s.recall(r, succession{})
 }

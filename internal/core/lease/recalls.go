@@ -157,7 +157,7 @@ func (s *State) applyRecall(recall *wire.Recall) {
 	case r.held():
 		s.sendOffDutyWaitersBack(r)
 		s.recall(r, next)
-	case s.current() && r.orphan && to != nil && to.origin == r.origin && s.takesBack(to):
+	case s.has(orphansFailBack) && r.orphan && to != nil && to.origin == r.origin && s.takesBack(to):
 		// An orphan fails back with nobody to ask.
 		if lot := r.unownedLot(); s.mayHold(to, lot...) {
 			for _, mate := range lot {
@@ -196,7 +196,7 @@ func (p *plan) bequeath(c *session, lot []*record) succession {
 
 // movedSince lists the homes that have left with a session's claims after a position in its stream.
 func (s *State) movedSince(c *session, position uint64) (homes []string) {
-	if c == nil || s.legacy() {
+	if c == nil || !s.has(drainsSeeMoves) {
 		return nil
 	}
 	for _, notice := range c.noticesAfter(position) {
@@ -210,7 +210,7 @@ func (s *State) movedSince(c *session, position uint64) (homes []string) {
 // countFrozen counts the records that some controllers hold in homes that are on their way out.
 func (s *State) countFrozen(owner func(*wire.Controller) bool) (count uint64) {
 	for _, h := range s.homes {
-		if h.Phase != wire.HomeState_FROZEN || s.legacy() {
+		if h.Phase != wire.HomeState_FROZEN || !s.has(drainsSeeMoves) {
 			continue
 		}
 		for _, r := range s.recordsOf(h, maxRecords) {
@@ -228,7 +228,7 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 	case c == nil || c.Attachment != detach.GetAttachment():
 	case detach.IfIdle && operation.Renewal < c.Renewal:
 		return superseded()
-	case detach.IfIdle && (c.records.Len() > 0 || len(c.waits) > 0 || s.current() && len(s.movedSince(c, detach.Delivered)) > 0):
+	case detach.IfIdle && (c.records.Len() > 0 || len(c.waits) > 0 || s.has(sessionsFollowHomes) && len(s.movedSince(c, detach.Delivered)) > 0):
 		c.Capacity, c.Renewal = 0, operation.Renewal
 		s.unsaved.session(c.id)
 		return &wire.Result{Code: wire.Code_HELD}

@@ -48,12 +48,6 @@ func (r *receipts) encode(result *wire.Result) (encoded []byte) {
 	return encoded
 }
 
-// cancelledIn is the receipt that entries before 0.5.0 leave for an acquire that was cancelled before
-// it arrived. It moves with its home, since the acquire may still be following that from cell to cell.
-func cancelledIn(h *home) *wire.Result {
-	return &wire.Result{Code: wire.Code_CANCELLED, Home: &wire.HomeState{Name: h.Name}}
-}
-
 // matching lists the operations with the given result, oldest first.
 func (r *receipts) matching(result *wire.Result) []uint64 {
 	var ids []uint64

@@ -5,7 +5,6 @@ import (
 
 	"github.com/google/btree"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -252,7 +251,7 @@ func (s *State) startLease(r *record, to claim, how way) {
 		// A failover and the failback after it leave the record owed to the same acquire.
 		if s.disown(r); to.acquire != 0 || how == passed && to.origin != r.origin {
 			r.commit()
-			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && !s.legacy()
+			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && s.has(undoneAcquires)
 		}
 		s.notePlaced(r, to.session)
 		r.owner, r.fence, r.sequence, r.refused, r.lastOwner = to, s.nextFence(), 0, 0, 0
@@ -261,8 +260,8 @@ func (s *State) startLease(r *record, to claim, how way) {
 		r.position = s.nextPosition(to.session, !r.quiet)
 		// An heir has the record's pool already, unless it is a successor that was chosen by name.
 		r.formerPool = nil
-		if to.Controller.Pool != "" && (how != inherited || s.format >= replica.FormatSuccessorsPool) {
-			if how != acquired && r.pool != to.Controller.Pool && s.format >= replica.FormatWholeLots {
+		if to.Controller.Pool != "" && (how != inherited || s.has(successorsPool)) {
+			if how != acquired && r.pool != to.Controller.Pool && s.has(declinesReturn) {
 				r.formerPool = new(r.pool)
 			}
 			r.pool = to.Controller.Pool
@@ -279,7 +278,7 @@ func (s *State) startLease(r *record, to claim, how way) {
 // disown clears the owner of a record that is being reindexed, and keeps what must be known of it.
 func (s *State) disown(r *record) {
 	s.noteLeaving(r)
-	if r.owner.session != nil && !s.legacy() {
+	if r.owner.session != nil && s.has(undoneAcquires) {
 		if r.origin != "" || r.provisional {
 			r.acquired = r.originAcquire()
 		}
@@ -301,8 +300,8 @@ func (s *State) vacate(r *record, toPool bool) {
 		}
 		toPool = toPool && r.pool != ""
 		s.pass(r, r.queue[0].claim)
-		if !s.current() {
-			r.provisional = !toPool && !s.legacy()
+		if !s.has(fullCancels) {
+			r.provisional = !toPool && s.has(undoneAcquires)
 		} else if !toPool {
 			// Without this waiter the record would be free.
 			r.before = compact(&wire.Before{Bundle: r.before.GetBundle()})
@@ -314,7 +313,7 @@ func (s *State) vacate(r *record, toPool bool) {
 // leaveUnowned is vacate without regard to the queue.
 func (s *State) leaveUnowned(r *record, toPool bool) {
 	// A lease that has expired, or was given back unused, may yet be cancelled.
-	undoable := toPool && r.provisional && s.current()
+	undoable := toPool && r.provisional && s.has(fullCancels)
 	// Watches hear once that a lease has ended, however the record moves on from there.
 	owned := r.owner.session != nil
 	s.reindex(r, func() {
@@ -337,7 +336,7 @@ func (s *State) leaveUnowned(r *record, toPool bool) {
 func (s *State) settle(r *record) {
 	switch {
 	case r.owner.session == nil || !r.owner.ended:
-	case s.legacy() || r.bundle == "" && r.next.to == 0:
+	case !s.has(bundleLots) || r.bundle == "" && r.next.to == 0:
 		s.vacate(r, true)
 	default:
 		s.giveUp(s.heldLot(r))

@@ -3,7 +3,6 @@ package lease
 import (
 	"slices"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -62,13 +61,13 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 		// A client gives back the grants that it cannot use one by one.
 		s.recall(r, succession{})
 	}
-	if release.NoReturn && release.ToPool && byOwner && s.current() {
+	if release.NoReturn && release.ToPool && byOwner && s.has(finalReleases) {
 		s.forgoReturn(owner, slices.Concat(lot, r.gathered(owner.id)))
 	}
 	// A record that nobody asks for any more would return to its owner, who has no more use for it.
-	unasked := s.current() && !release.ToPool && r.next.to == owner.id && !slices.ContainsFunc(slices.Concat(lot, r.gathered(owner.id)), requested)
+	unasked := s.has(finalReleases) && !release.ToPool && r.next.to == owner.id && !slices.ContainsFunc(slices.Concat(lot, r.gathered(owner.id)), requested)
 	if release.To == "" && (!r.recalled || unasked) && len(release.BundleFences) == 0 {
-		alone := s.current() && !release.ToPool && !r.recalled && len(r.queue) == 0
+		alone := s.has(finalReleases) && !release.ToPool && !r.recalled && len(r.queue) == 0
 		if s.vacate(r, release.ToPool); alone {
 			// It would count against the label's limit for ever.
 			s.setBundle(r, "")
@@ -98,14 +97,14 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 func (s *State) forgoReturn(owner *session, lot []*record) {
 	lot = matching(lot, func(r *record) bool { return r.next.to == owner.id })
 	var next succession
-	if len(lot) > 0 && owner.Draining && s.format >= replica.FormatWholeLots {
+	if len(lot) > 0 && owner.Draining && s.has(finalReleases) {
 		// The drain has passed it over, since it was recalled already.
 		next = s.newPlan(func(SessionID) bool { return true }).bequeath(owner, lot)
 	}
 	for _, r := range lot {
 		s.reindex(r, func() {
 			// Failback is not for what its owner has given up unasked.
-			if r.next = next; r.origin == owner.origin && !owner.Draining && s.format >= replica.FormatWholeLots {
+			if r.next = next; r.origin == owner.origin && !owner.Draining && s.has(finalReleases) {
 				r.origin = ""
 			}
 		})
@@ -137,7 +136,7 @@ func (s *State) returnsToOwner(r *record) bool {
 	if r.owner.session != nil {
 		owner = r.owner.id
 	}
-	return s.format >= replica.FormatWholeLots && r.next.to != 0 && r.next.to == owner && !r.next.handed
+	return s.has(harmlessRequests) && r.next.to != 0 && r.next.to == owner && !r.next.handed
 }
 
 func requested(r *record) bool {
@@ -148,7 +147,7 @@ func requested(r *record) bool {
 // one is likely a dead predecessor that has not expired yet.
 func (s *State) addressee(name string, lot []*record) (target *session) {
 	rank := func(c *session) uint64 {
-		if c == lot[0].owner.session && !s.legacy() {
+		if c == lot[0].owner.session && s.has(handoffsToNamesakes) {
 			return 0
 		}
 		return c.Attachment
@@ -221,7 +220,7 @@ func (s *State) passOn(lot []*record) {
 			s.inherit(r, successor)
 		default:
 			s.pass(r, claim{session: successor})
-			r.addressed = next.handed && s.current()
+			r.addressed = next.handed && s.has(addressedGrants)
 		}
 	}
 	s.arrived(lot)
@@ -255,7 +254,7 @@ func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Res
 // takeFrom closes every way by which revoked records would return to their owner: failback, and the end of a
 // request that was withdrawn. It may still inherit them, after every other heir.
 func (s *State) takeFrom(owner *session, records ...*record) {
-	if !s.current() {
+	if !s.has(finalRevokes) {
 		return
 	}
 	for _, r := range records {

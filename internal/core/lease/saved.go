@@ -270,14 +270,6 @@ func (s *State) loadRecord(key string, value []byte) error {
 	return nil
 }
 
-// loadSize is for the records that 0.3.0 saved without their values' sizes.
-func (s *State) loadSize(key string, value []byte) error {
-	if r := s.records[key[len(valuePrefix):]]; r != nil {
-		s.resize(r, len(value))
-	}
-	return nil
-}
-
 // claimant finds the owner of a saved record, or makes a stand-in for one that has ended.
 func (s *State) claimant(owner *wire.Claim) *session {
 	if c := s.sessions[SessionID(owner.Session)]; c != nil && c.Attachment == owner.Attachment {

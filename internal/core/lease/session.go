@@ -8,7 +8,6 @@ import (
 
 	"github.com/google/btree"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -136,7 +135,7 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		}
 	case c.Identity != operation.Identity:
 		return nil, failure(wire.Code_INVALID, "the session belongs to another identity")
-	case !s.legacy() && operation.Renewal >= c.Renewal && !slices.Equal(c.Controller.Prefixes, controller.Prefixes):
+	case s.has(tenantPrefixes) && operation.Renewal >= c.Renewal && !slices.Equal(c.Controller.Prefixes, controller.Prefixes):
 		c.Renewal = operation.Renewal
 		s.recertify(c, controller.Prefixes)
 	}
@@ -147,7 +146,7 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 // hasPlace reports whether an identity may attach one more session. It may have twice as many as it
 // leaves places free, so that there is always room for a newcomer.
 func (s *State) hasPlace(identity string) bool {
-	if !s.current() {
+	if !s.has(sharedPlaces) {
 		return len(s.sessions) < limits.CellSessions
 	}
 	free := s.allPlaces() - len(s.sessions) - 1
@@ -157,7 +156,7 @@ func (s *State) hasPlace(identity string) bool {
 // allPlaces is how many sessions the cell takes. Handoffs can give each record an owner of its own, so it is one
 // for each record. It never falls, or an identity that deleted its records would leave no place for the others.
 func (s *State) allPlaces() int {
-	if s.format < replica.Format060 {
+	if !s.has(growingPlaces) {
 		return limits.CellPlaces
 	}
 	return max(limits.CellPlaces, int(s.saved.Places), min(len(s.records), limits.MostCellPlaces))

@@ -91,15 +91,6 @@ type State struct {
 // New returns a state that is ready for Load.
 func New() *State { return &State{} }
 
-// SetFormat implements replica.Versioned.
-func (s *State) SetFormat(format replica.Format) { s.format = format }
-
-// legacy reports whether the entry being applied has the meaning that it had up to release 0.3.0.
-func (s *State) legacy() bool { return s.format == replica.Format030 }
-
-// current reports whether the entry being applied has the meaning that it has had since release 0.5.0.
-func (s *State) current() bool { return s.format >= replica.Format050 }
-
 // Apply executes a wire.Command, and returns wire.Results if they are wanted.
 func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	s.index, s.endedNow = index, s.endedNow[:0]
@@ -126,16 +117,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 		s.setShortage(command.Shortage)
 	}
 	s.setQuotas(command.Quotas)
-	// Only logs from before release 0.6.0 have keeps.
-	if command.KeepAll {
-		s.saved.Round = index
-	}
-	for _, keep := range command.Keep {
-		if session := s.inRound(keep); session != nil {
-			session.Round = index
-			s.unsaved.session(session.id)
-		}
-	}
+	s.applyKeeps(command)
 	s.expire(command.Expire)
 	if command.Deal != nil {
 		s.deal(command.Deal)
@@ -154,11 +136,6 @@ func appendResult(answer []byte, result *wire.Result) []byte {
 	answer = slices.Grow(answer, size)[:start+size]
 	_, _ = one.MarshalToSizedBufferVT(answer[start:]) // Generated encoders do not fail.
 	return answer
-}
-
-// VotersChanged voids the expiries of logs from before release 0.6.0, which were counted against other voters.
-func (s *State) VotersChanged(index uint64) {
-	s.saved.Round = index
 }
 
 // TakePushed reports whether any session's stream has grown since the last call.

@@ -2,8 +2,6 @@ package lease
 
 import (
 	"slices"
-
-	"example.com/kestrel/internal/core/replica"
 )
 
 // A controller that waits for only part of a lot stands back while another can take all of it, and keeps
@@ -13,7 +11,7 @@ import (
 
 // holdsTogether reports whether that applies to a lot. A revoke is how an operator lets a waiter in.
 func (s *State) holdsTogether(lot []*record) bool {
-	return s.current() && len(lot) > 1 && !slices.ContainsFunc(lot, func(r *record) bool { return r.takenFrom != 0 })
+	return s.has(dealtLots) && len(lot) > 1 && !slices.ContainsFunc(lot, func(r *record) bool { return r.takenFrom != 0 })
 }
 
 // queueComesFirst reports whether waiters have a say in where a lot goes, though an heir or successor can take it.
@@ -92,7 +90,7 @@ func (r *record) answering(w waiter) waiter {
 // then stand back, or the request would have recalled the lot for them.
 func (s *State) requestingPool(lot []*record) string {
 	for _, r := range lot {
-		if s.format >= replica.FormatWholeLots && slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall && w.Controller.Pool == r.pool }) {
+		if s.has(requestsFirst) && slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall && w.Controller.Pool == r.pool }) {
 			return r.pool
 		}
 	}
@@ -121,7 +119,7 @@ func (s *State) grantLot(lot []*record, to claim) {
 			return false
 		}
 		w := r.queue[0]
-		return !w.recall && w.session != to.session && (s.format < replica.FormatWholeLots || !s.takesWhole(w, lot))
+		return !w.recall && w.session != to.session && (!s.has(finalRevokes) || !s.takesWhole(w, lot))
 	})
 	for _, r := range lot {
 		if s.mayHold(to.session, r) && !slices.Contains(letIn, r) {

@@ -65,7 +65,7 @@ func TestAWaiterGetsItsRecordAtOnceIfNobodyCanTakeTheBundle(t *testing.T) {
 func TestTheQueueComesBeforeTheBundleInARevokeAndInOldLogs(t *testing.T) {
 	for _, move := range []func(*testCell){
 		func(c *testCell) { c.ok(revoke("h/2", false)); c.letGo(chain...) },
-		func(c *testCell) { c.SetFormat(replica.FormatMovedHeirs); c.closeFor(1, 0) },
+		func(c *testCell) { c.SetFormat(replica.Format040); c.closeFor(1, 0) },
 	} {
 		c := chainCell(t)
 		c.all(acquire(2, "h/2"), standBy(4, 3))
@@ -192,8 +192,8 @@ func TestARequestGoesBeforeTheWaitersOfOtherPools(t *testing.T) {
 	}{
 		"a new request":             {replica.CurrentFormat, false, []string{"c@site", "f@site", "g@site", "d@site", "e@site"}},
 		"an acquire that was there": {replica.CurrentFormat, true, []string{"c@site", "f@site", "g@site", "d@site", "e@site"}},
-		"an old log":                {replica.FormatSuccessorsPool, false, []string{"c@site", "d@site", "e@site", "f@site", "g@site"}},
-		"an acquire in an old log":  {replica.FormatSuccessorsPool, true, []string{"c@site", "d@site", "e@site", "f@site", "g@site"}},
+		"an old log":                {replica.Format040, false, []string{"c@site", "d@site", "e@site", "f@site", "g@site"}},
+		"an acquire in an old log":  {replica.Format040, true, []string{"c@site", "d@site", "e@site", "f@site", "g@site"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCell(t)
@@ -224,7 +224,7 @@ func TestARequestGoesBeforeTheWaitersOfOtherPools(t *testing.T) {
 }
 
 func TestARevokeLeavesARequestedBundleWholeThoughAnHeirWaits(t *testing.T) {
-	for format, third := range map[replica.Format]string{replica.CurrentFormat: "c@site", replica.FormatSuccessorsPool: "e@site"} {
+	for format, third := range map[replica.Format]string{replica.CurrentFormat: "c@site", replica.Format040: "e@site"} {
 		c := chainCell(t)
 		c.SetFormat(format)
 		c.all(standBy(4, 3), asHeir(acquire(4, "h/3")), request(2, "h/1"))

@@ -75,7 +75,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	for _, m := range mutations {
 		r := s.leased(operation, m.Key, m.Fence)
 		// Another session's sequence would turn the owner's writes into repeats, and pass for its own delete.
-		foreign := r != nil && m.Sequence != 0 && operation.Session != 0 && SessionID(operation.Session) != r.owner.id && !s.legacy()
+		foreign := r != nil && m.Sequence != 0 && operation.Session != 0 && SessionID(operation.Session) != r.owner.id && s.has(ownSequences)
 		if foreign {
 			r = nil
 		}
@@ -129,7 +129,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	// writes behind it need not wait.
 	for i, r := range records {
 		if sequence := mutations[i].Sequence; r != nil && sequence > r.sequence {
-			if r.sequence = sequence; refusal != nil && s.current() {
+			if r.sequence = sequence; refusal != nil && s.has(dependentWrites) {
 				r.refused = sequence
 			}
 			s.unsaved.record(r)
@@ -168,7 +168,7 @@ func (s *State) delete(r *record, tellOwner bool) {
 	if tellOwner {
 		s.revoked(r.owner.session, r)
 	}
-	s.turnAway(r, s.current(), func(w waiter) bool { return w.existing })
+	s.turnAway(r, s.has(cleanDeletes), func(w waiter) bool { return w.existing })
 	if len(r.queue) == 0 {
 		s.regather(r, func() { s.remove(r) })
 		return
@@ -176,7 +176,7 @@ func (s *State) delete(r *record, tellOwner bool) {
 	s.table.Delete(r.valueKey)
 	r.version, r.written = 0, nil
 	s.resize(r, 0)
-	if !s.current() {
+	if !s.has(cleanDeletes) {
 		s.vacate(r, false)
 		return
 	}

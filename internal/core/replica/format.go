@@ -16,22 +16,13 @@ import (
 // send nothing that the previous one would misread. See "Formats" in docs/architecture.md.
 type Format uint32
 
-// The formats. A release that changes what an existing command does adds one.
+// The formats. A release that changes what an existing command does adds one. No release wrote the numbers between them.
 const (
 	// Format030 is that of releases up to 0.3.0, which named none.
-	Format030 Format = iota
-	Format040
-	// FormatMovedHeirs lets an heir that is queued for part of a bundle stay one when the home moves.
-	FormatMovedHeirs
-	// Format050 has the changes of release 0.5.0, but for those that follow.
-	Format050
-	// FormatSuccessorsPool puts an inherited record in the pool of the successor that it is drained to.
-	FormatSuccessorsPool
-	// FormatWholeLots keeps a lot whole through a revoke or a cancel, and returns a declined record to its former pool.
-	// A request comes before other pools, is told if its record goes to one, and changes nothing if it gives up.
-	FormatWholeLots
-	// Format060 has the changes of release 0.6.0.
-	Format060
+	Format030 Format = 0
+	Format040 Format = 2
+	Format050 Format = 5
+	Format060 Format = 6
 
 	// BaseFormat is that of a fleet which has turned on no other. Groups are always founded in it, so that founders
 	// of different releases start from the same state.
@@ -43,6 +34,9 @@ const (
 // ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has
 // saved none of it, and its disk is intact.
 var ErrNewerFormat = errors.New("a later release of Kestrel wrote this group's data: upgrade this node")
+
+// ErrUnreleasedFormat says the same of a build from between two releases, whose entries this one would misread.
+var ErrUnreleasedFormat = errors.New("an unreleased build of Kestrel wrote this group's data, and this release cannot read it")
 
 // Versioned is a Machine with commands whose meaning differs between formats.
 type Versioned interface {
@@ -61,10 +55,20 @@ func (r *Replica) Halted() error { return r.halted }
 
 // reads reports whether the replica may go on with data of a format, and halts it if not.
 func (r *Replica) reads(format uint32) bool {
-	if r.halted == nil && Format(format) > CurrentFormat {
-		r.halted = fmt.Errorf("%w (the data has format %d, and this release reads up to %d)", ErrNewerFormat, format, CurrentFormat)
+	if r.halted == nil {
+		r.halted = Format(format).check()
 	}
 	return r.halted == nil
+}
+
+func (f Format) check() error {
+	switch {
+	case f > CurrentFormat:
+		return fmt.Errorf("%w (the data has format %d, and this release reads up to %d)", ErrNewerFormat, f, CurrentFormat)
+	case f == Format030, f == Format040, f >= Format050:
+		return nil
+	}
+	return fmt.Errorf("%w (the data has format %d)", ErrUnreleasedFormat, f)
 }
 
 func (r *Replica) readsEntries(entries []*raftpb.Entry) bool {
@@ -78,12 +82,12 @@ func (r *Replica) readsEntries(entries []*raftpb.Entry) bool {
 
 // advance raises the format of a group's state to that of its next entry, and returns the one in which to apply that.
 // Nodes hear of a new format at different times, and a state never goes back: entries of formats 6 7 6 are applied in 6 7 7.
-func (state *Format) advance(entry Format) Format {
-	*state = max(*state, entry, BaseFormat)
+func (f *Format) advance(entry Format) Format {
+	*f = max(*f, entry, BaseFormat)
 	if entry < BaseFormat {
 		return entry
 	}
-	return *state
+	return *f
 }
 
 // applyAs executes a proposal's command on a state of some format, which it advances.

@@ -52,6 +52,16 @@ func TestAnEntryOfALaterFormatIsNeitherSavedNorApplied(t *testing.T) {
 	require.Equal(t, []uint64{last, last, writes}, []uint64{l.core.LastIndex(), l.core.Applied(), l.core.identity.Writes})
 }
 
+func TestAnEntryOfAnUnreleasedFormatIsNeitherSavedNorApplied(t *testing.T) {
+	for _, format := range []Format{1, 3, 4} {
+		l := newLoner(t)
+		last := l.core.LastIndex()
+		l.offer(format)
+		require.ErrorIs(t, l.core.Halted(), ErrUnreleasedFormat)
+		require.Equal(t, []uint64{last, last}, []uint64{l.core.LastIndex(), l.core.Applied()})
+	}
+}
+
 func TestASnapshotOfALaterFormatIsNotSaved(t *testing.T) {
 	l := newLoner(t)
 	l.core.snapshots.fetch = &fetch{site: "b", request: &wire.SnapshotRequest{}}
