@@ -184,7 +184,7 @@ func TestRenewalsGoRoundRelaysThatHaveLostTheirUplink(t *testing.T) {
 			for _, relay := range fleet.Layout(0).Ring[:2] {
 				fleet.Named(relay).Stranded = true
 			}
-			require.Less(t, longestWait(fleet, 8*time.Second), limits.DefaultTTL-limits.MostHold, "%d sites", sites)
+			require.Less(t, longestWait(fleet, 8*time.Second), limits.DefaultTTL-limits.MostEmbargo, "%d sites", sites)
 		}
 	}
 }

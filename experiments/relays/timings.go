@@ -73,7 +73,7 @@ const (
 
 	// A session whose region has fallen silent too is reported up to mostHold before its TTL is over, but
 	// no more than one part in holdShare of that. Any other is reported half as early.
-	mostHold  = limits.MostHold
+	mostHold  = limits.MostEmbargo
 	holdShare = 5
 	// Unproven renewals keep a session until unprovenLife after its last proven one. The first of a new
 	// attachment cannot be proven, and are taken for firstTrust even if its TTL is longer than that.

@@ -105,7 +105,7 @@ func (c *Cell) advance() time.Duration {
 	}
 	c.redirectSubscribers()
 	if c.now < c.burst.overAt {
-		c.AnnounceHold()
+		c.AnnounceEmbargo()
 	}
 	if c.prepareBurst() {
 		return c.now
@@ -113,6 +113,6 @@ func (c *Cell) advance() time.Duration {
 	return min(next, c.judgeAt)
 }
 
-func (c *Cell) propose(command *wire.Command, heldUntil time.Duration, done func(applied bool)) {
-	c.Propose(wire.Encode(command), heldUntil, done)
+func (c *Cell) propose(command *wire.Command, embargoUntil time.Duration, done func(applied bool)) {
+	c.Propose(wire.Encode(command), embargoUntil, done)
 }

@@ -84,11 +84,11 @@ func (c *Cell) submit(command *wire.Command) {
 		c.deals++
 	}
 	c.recalling = c.recalling || len(command.Recalls) > 0
-	heldUntil := time.Duration(0)
+	embargoUntil := time.Duration(0)
 	for _, named := range command.Expire {
-		heldUntil = max(heldUntil, c.ending[lease.SessionID(named.Session)])
+		embargoUntil = max(embargoUntil, c.ending[lease.SessionID(named.Session)])
 	}
-	c.propose(command, heldUntil, func(bool) {
+	c.propose(command, embargoUntil, func(bool) {
 		// If the command was lost, the next review finds its sessions again.
 		for _, named := range command.Expire {
 			delete(c.ending, lease.SessionID(named.Session))

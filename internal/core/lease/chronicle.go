@@ -54,7 +54,7 @@ func (c *chronicle) add(r *record, e *event) {
 	c.events++
 }
 
-func (c *chronicle) held() int { return c.events * int(unsafe.Sizeof(event{})) }
+func (c *chronicle) memory() int { return c.events * int(unsafe.Sizeof(event{})) }
 
 // TakeChanges implements replica.Chronicler.
 func (s *State) TakeChanges() (blocks iter.Seq[replica.ChangeBlock], saved func()) {

@@ -80,7 +80,7 @@ func TestAFollowedHomesPastComesInWholeBatchesThroughMovesAndRestarts(t *testing
 			},
 			"begin a checkpoint":  func(*rapid.T) { anyCell().beginCheckpoint() },
 			"finish a checkpoint": func(*rapid.T) { anyCell().finishCheckpoint() },
-			"run short of memory": func(*rapid.T) { c.Confine(replica.Room{}) },
+			"run short of memory": func(*rapid.T) { c.Confine(replica.Allowance{}) },
 			"restart": func(*rapid.T) {
 				cell := anyCell()
 				id := cell.Cell

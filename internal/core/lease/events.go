@@ -93,8 +93,8 @@ func (log *eventLog) dropOldest() {
 	}
 }
 
-// held is about how much memory the events keep, in themselves or in their log entries.
-func (log *eventLog) held() int {
+// memory is about how much the events keep, in themselves or in their log entries.
+func (log *eventLog) memory() int {
 	if log.order.len() == 0 {
 		return 0
 	}
@@ -190,9 +190,9 @@ func (s *State) feed(query *wire.FeedQuery, maxBytes int) (answer *wire.Answer, 
 	if s.FeedsWait {
 		return answer, false
 	}
-	room := cmp.Or(maxBytes, pageBytes)
+	left := cmp.Or(maxBytes, pageBytes)
 	for _, home := range query.GetHomes() {
-		part, _ := s.watch(home, max(room, 1))
+		part, _ := s.watch(home, max(left, 1))
 		if part.NeedsBytes > 0 && !news {
 			return &wire.Answer{NeedsBytes: part.NeedsBytes}, true
 		}
@@ -201,7 +201,7 @@ func (s *State) feed(query *wire.FeedQuery, maxBytes int) (answer *wire.Answer, 
 			return answer, true
 		}
 		if len(part.Events) > 0 || part.Code != wire.Code_OK {
-			room -= part.SizeVT()
+			left -= part.SizeVT()
 			news = true
 		}
 	}

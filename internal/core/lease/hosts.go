@@ -134,7 +134,7 @@ func strikes(strike, listing *hostwire.Listing) bool {
 	return strike.Sender != 0 && (listing == nil || listing.Struck)
 }
 
-// trimStruck makes room in one go for many more, since it looks at all listings.
+// trimStruck makes space in one go for many more, since it looks at all listings.
 func (s *State) trimStruck(h *home) {
 	if len(h.hosts.listings) <= MaxListings {
 		return
@@ -188,10 +188,10 @@ func (s *State) findHosts(hosts []uint64) *wire.Answer {
 	for _, host := range hosts {
 		sought[host] = true
 	}
-	room := MaxListings
+	left := MaxListings
 	for _, name := range slices.Sorted(maps.Keys(s.homes)) {
 		h, found := s.homes[name], &hostwire.HostList{Home: name}
-		if !h.serving() || room <= 0 {
+		if !h.serving() || left <= 0 {
 			continue
 		}
 		candidates := maps.Keys(sought)
@@ -206,7 +206,7 @@ func (s *State) findHosts(hosts []uint64) *wire.Answer {
 		}
 		if len(found.Listings) > 0 {
 			slices.SortFunc(found.Listings, func(a, b *hostwire.Listing) int { return cmp.Compare(a.Host, b.Host) })
-			answer.Hosts, room = append(answer.Hosts, found), room-len(found.Listings)
+			answer.Hosts, left = append(answer.Hosts, found), left-len(found.Listings)
 		}
 	}
 	return answer

@@ -290,11 +290,11 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 
 // streamedGrant can be brief about a repeat. A session takes a lease from one only if it is the
 // answer to an acquire, and has had that answer if it has written since.
-func (p *runReader) streamedGrant(r *record, brief bool, room int) *wire.Grant {
+func (p *runReader) streamedGrant(r *record, brief bool, maxBytes int) *wire.Grant {
 	if brief && r.repeated && (r.owner.acquire == 0 || r.sequence > 0) {
 		return &wire.Grant{Key: r.key, Fence: uint64(r.fence), Bundle: r.bundle, Recalled: r.recalled, Repeated: true, Epoch: r.home.Epoch}
 	}
-	return r.grantWith(p.read(r, room))
+	return r.grantWith(p.read(r, maxBytes))
 }
 
 func (s *State) stats() *wire.Stats {

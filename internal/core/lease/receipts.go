@@ -12,7 +12,7 @@ const (
 	receiptsPerBlock = 512
 	maxReceiptBlocks = 64
 	// Results are encoded into pieces of memory of this size.
-	receiptRoomBytes = 4 << 10
+	receiptBufferBytes = 4 << 10
 )
 
 type receipts struct {
@@ -22,8 +22,8 @@ type receipts struct {
 	blocks []*wire.SavedReceipts
 	// first numbers the oldest block, and the blocks from unsaved on have changed.
 	first, unsaved uint64
-	// room is where the next results are encoded.
-	room []byte
+	// buffer is where the next results are encoded.
+	buffer []byte
 }
 
 func (r *receipts) find(id uint64) *wire.Result {
@@ -40,10 +40,10 @@ func (r *receipts) find(id uint64) *wire.Result {
 
 func (r *receipts) encode(result *wire.Result) (encoded []byte) {
 	size := result.SizeVT()
-	if size > len(r.room) {
-		r.room = make([]byte, max(size, receiptRoomBytes))
+	if size > len(r.buffer) {
+		r.buffer = make([]byte, max(size, receiptBufferBytes))
 	}
-	encoded, r.room = r.room[:size:size], r.room[size:]
+	encoded, r.buffer = r.buffer[:size:size], r.buffer[size:]
 	_, _ = result.MarshalToSizedBufferVT(encoded) // Generated encoders do not fail.
 	return encoded
 }

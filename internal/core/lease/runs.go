@@ -16,7 +16,7 @@ const (
 // table on disk, so it reads runs of neighbouring keys in one pass.
 type runReader struct {
 	*State
-	// wants reports whether the page will have a record, if it has an earlier one and room.
+	// wants reports whether the page will have a record, if it has an earlier one and is not full.
 	wants func(earlier, r *record) bool
 	// most bounds the records of a page, unless it is zero.
 	most int
@@ -26,13 +26,13 @@ type runReader struct {
 	first, last string
 }
 
-// read returns a record's value. The page has room for about so many more bytes.
-func (p *runReader) read(r *record, room int) []byte {
+// read returns a record's value. The page takes about so many more bytes.
+func (p *runReader) read(r *record, maxBytes int) []byte {
 	if r.written != nil || r.version == 0 {
 		return p.value(r)
 	}
 	if r.key < p.first || r.key > p.last {
-		p.readRun(r, room)
+		p.readRun(r, maxBytes)
 	}
 	if value := p.values[r.valueKey]; value != nil {
 		return value
@@ -40,7 +40,7 @@ func (p *runReader) read(r *record, room int) []byte {
 	return p.value(r)
 }
 
-func (p *runReader) readRun(first *record, room int) {
+func (p *runReader) readRun(first *record, maxBytes int) {
 	table, ordered := p.table.(replica.Ordered)
 	if !ordered {
 		return
@@ -52,7 +52,7 @@ func (p *runReader) readRun(first *record, room int) {
 		if gap++; p.wants(first, r) {
 			count, gap, bytes, p.last = count+1, 0, seen, r.key
 		}
-		return gap < longestGap && seen < room && (p.most == 0 || count < p.most)
+		return gap < longestGap && seen < maxBytes && (p.most == 0 || count < p.most)
 	})
 	if count < shortestRead {
 		return

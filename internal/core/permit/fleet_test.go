@@ -57,7 +57,7 @@ func TestADarkRegionsSessionsEndInEveryCellWithinTheirTTL(t *testing.T) {
 	for index := range fleet.Sites {
 		fleet.Site(2, index).Cut = true
 	}
-	fleet.Run(limits.DefaultTTL - 2*limits.RenewalPeriod - limits.MostHold/2)
+	fleet.Run(limits.DefaultTTL - 2*limits.RenewalPeriod - limits.MostEmbargo/2)
 	require.Zero(t, fleet.Ended())
 	fleet.Run(2 * limits.RenewalPeriod)
 	require.Equal(t, fleet.Attachments()/5, fleet.Ended())

@@ -32,7 +32,7 @@ func TestTimings(t *testing.T) {
 		require.LessOrEqual(t, withDrift(lengthFor(each)), Longest)
 		require.GreaterOrEqual(t, lengthFor(each)-intervalFor(each), each, "an outage within the TTL ends no permit")
 		require.GreaterOrEqual(t, intervalFor(each), touchGap)
-		require.LessOrEqual(t, holdFor(each), limits.MostHold)
+		require.LessOrEqual(t, holdFor(each), limits.MostEmbargo)
 	}
 	require.Less(t, Longest+election+deal, bound, "and after a power cut")
 	require.Greater(t, permitTime-touchEvery-ttl, 2*election, "an election causes no doubt")

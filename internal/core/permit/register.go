@@ -211,7 +211,7 @@ func (e *entry) welcome(now time.Duration, session lease.Session) {
 	// A session that only homes have attached has had its chance in their old cells, and has what they allow it.
 	if session.ListedSince == 0 && session.Touched == 0 && len(e.brought) > 0 {
 		last := slices.MaxFunc(e.brought, func(a, b brought) int { return cmp.Compare(a.ends, b.ends) })
-		if dueAt := last.ends - limits.MostHold - settleTime; dueAt != e.dueAt {
+		if dueAt := last.ends - limits.MostEmbargo - settleTime; dueAt != e.dueAt {
 			e.expect(dueAt)
 		}
 	}
@@ -221,7 +221,7 @@ func (e *entry) welcome(now time.Duration, session lease.Session) {
 // Pack says what a home that leaves must take along of a session's permits.
 func (r *Register) Pack(session lease.Session, attached bool) (packed lease.Permits) {
 	if !attached {
-		return lease.Permits{Spent: Longest - limits.MostHold}
+		return lease.Permits{Spent: Longest - limits.MostEmbargo}
 	}
 	e := r.update(session)
 	ends, withdrawn := e.beliefEnds(nil)
@@ -447,7 +447,7 @@ func (e *entry) missedSince(now time.Duration) time.Duration {
 func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next time.Duration) {
 	next = Never
 	r.judgeSelf()
-	early := min(max(commitTime-touchEvery, limits.MostHold), LongestHold)
+	early := min(max(commitTime-touchEvery, limits.MostEmbargo), LongestHold)
 	for _, e := range r.order {
 		if r.now >= e.dueAt {
 			e.servedWhenDue = min(e.servedWhenDue, r.served-(r.now-max(e.dueAt, r.servingSince)))

@@ -257,7 +257,7 @@ func (s *stage) judge() {
 	}
 	s.ended = true
 	heirActs := max(verdicts[0].BeliefEnds, s.now)
-	require.LessOrEqual(s.t, heirActs, s.now+limits.MostHold)
+	require.LessOrEqual(s.t, heirActs, s.now+limits.MostEmbargo)
 	s.heirActs = heirActs
 	s.checkBelief()
 	cause := map[bool]string{true: "has lost its supports", false: "has run out"}[verdicts[0].Withdrawn]

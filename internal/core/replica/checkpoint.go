@@ -24,7 +24,7 @@ const (
 	// and a leader the second figure for a live follower that stands still.
 	checkpointsKept, maxCheckpointsKept = 4, 48
 	// For a peer that is catching up each keeps this much, in memory or on disk. Past that the peer starts a new snapshot.
-	defaultHeldLogBytes = 1 << 30
+	defaultKeptLogBytes = 1 << 30
 )
 
 func (r *Replica) scanner(view View) Scanner {
@@ -110,7 +110,7 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	r.table.takenAt = r.now
 	checkpoint := &wire.Checkpoint{
 		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(r.format), Origin: r.appliedOrigin,
-		HoldUs: Microseconds(r.hold.until - r.now - limits.MostHold),
+		HoldUs: Microseconds(r.embargo.until - r.now - limits.MostEmbargo),
 	}
 	keptAfter := min(r.logToKeep(), r.applied)
 	r.log.KeepAfter(keptAfter)
@@ -126,7 +126,7 @@ func (r *Replica) takeCheckpoint() StateWrite {
 }
 
 // compact drops the log in memory up to the previous checkpoint, or further if that lies far back,
-// but spares what a live follower needs while there is room for it.
+// but spares what a live follower needs while there is space for it.
 func (r *Replica) compact(previous uint64) {
 	wanted, awaited := r.logNeeded()
 	first, _ := r.log.MemoryStorage.FirstIndex()
@@ -137,7 +137,7 @@ func (r *Replica) compact(previous uint64) {
 	}
 	entries, err := r.log.Entries(first, r.table.saved.Index+1, math.MaxUint64)
 	must(err)
-	// Leaving some room spares the next calls this work.
+	// Leaving some space spares the next calls this work.
 	limit := r.keptLimit() / 8 * 7
 	for _, entry := range slices.Backward(entries) {
 		index, size := entry.GetIndex(), len(entry.Data)+raftlog.EntryOverheadBytes

@@ -41,7 +41,7 @@ func (r *Replica) credit() int {
 		return 0
 	}
 	// Each stream may end a frame beyond its credit, so only half of any room is offered.
-	return min(r.streams.budget.At(r.now, r.steering.quorumRoundTrip), r.WriteBytes/2, (r.logRoom()+r.proposals.bytes)/2)
+	return min(r.streams.budget.At(r.now, r.steering.quorumRoundTrip), r.WriteBytes/2, (r.logSpace()+r.proposals.bytes)/2)
 }
 
 // tooBusyFor reports whether a command of some size must be refused. Streams that keep to their
@@ -51,7 +51,7 @@ func (r *Replica) tooBusyFor(size int) bool {
 	if size <= largeCommandBytes {
 		limit += limit / 4
 	}
-	return r.proposals.bytes > limit || !r.hasRoomFor(size)
+	return r.proposals.bytes > limit || !r.hasSpaceFor(size)
 }
 
 func (r *Replica) onFrame(c serving.Caller, frame *wire.Request) {

@@ -72,7 +72,7 @@ type ChangeBlock struct {
 	Data        []byte
 }
 
-// Leased is a Machine that ends sessions. The news of that may have to be held back.
+// Leased is a Machine that ends sessions. The news of that may have to be embargoed.
 type Leased interface {
 	// VotersChanged is called, in log order, for each entry that changes who votes.
 	VotersChanged(index uint64)

@@ -90,7 +90,7 @@ func (r *Replica) logToKeep() uint64 {
 	if awaited > r.table.saved.Index && !copied || awaited < r.log.KeptAfter() {
 		return math.MaxUint64
 	}
-	if r.log.SpilledBytes()+r.footprint.kept > r.HeldLogBytes || r.log.SpilledBytes()/2 > r.footprint.Disk {
+	if r.log.SpilledBytes()+r.footprint.kept > r.KeptLogBytes || r.log.SpilledBytes()/2 > r.footprint.Disk {
 		return math.MaxUint64
 	}
 	return awaited

@@ -96,8 +96,8 @@ func (r *Replica) batchDue(p *peer, batch replication.Batch) time.Duration {
 	switch {
 	case batch.Urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.Heartbeat.Eager:
 		return r.now
-	case r.now < r.hold.until:
-		// A follower counts the hold from when it gets the entry.
+	case r.now < r.embargo.until:
+		// A follower counts the embargo from when it gets the entry.
 		return r.now
 	case !batch.HasEntries:
 		return r.nextBeat(batch.Since+commitDelay, r.beatPeriod())

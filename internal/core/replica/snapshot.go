@@ -28,8 +28,8 @@ type snapshots struct {
 	fetch *fetch
 	// slowness is by how much the last chunk took longer than it should.
 	slowness time.Duration
-	// noRoomUntil is set when a copy has used up the disk.
-	noRoomUntil time.Duration
+	// diskFullUntil is set when a copy has used up the disk.
+	diskFullUntil time.Duration
 }
 
 type openView struct {
@@ -168,7 +168,7 @@ func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 		return
 	}
 	current := r.snapshots.fetch
-	if announcement.GetTerm() < r.identity.Term || r.now < r.snapshots.noRoomUntil ||
+	if announcement.GetTerm() < r.identity.Term || r.now < r.snapshots.diskFullUntil ||
 		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm() || r.Fetching()) {
 		return
 	}
@@ -207,8 +207,8 @@ func (s *snapshots) copyIndex() *uint64 {
 
 // nextChunkBytes asks for what the link carries in chunkTime.
 func nextChunkBytes(last int, took time.Duration) uint32 {
-	carried := float64(last) * chunkTime.Seconds() / max(took, chunkTime/16).Seconds()
-	return uint32(min(max(carried, leastChunkBytes), math.MaxInt32))
+	passed := float64(last) * chunkTime.Seconds() / max(took, chunkTime/16).Seconds()
+	return uint32(min(max(passed, leastChunkBytes), math.MaxInt32))
 }
 
 func (r *Replica) askForChunk() {
@@ -231,7 +231,7 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 	// The node's other replicas need what is left of its disk.
 	if r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED {
 		r.Logger.Warn("no room for a copy of the state")
-		r.snapshots.noRoomUntil = r.now + noRoomFor
+		r.snapshots.diskFullUntil = r.now + diskFullFor
 		r.abandonFetch()
 		return
 	}

@@ -21,10 +21,10 @@ import (
 func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes)
-	config.HeldLogBytes = cmp.Or(config.HeldLogBytes, defaultHeldLogBytes)
+	config.KeptLogBytes = cmp.Or(config.KeptLogBytes, defaultKeptLogBytes)
 	config.InflightBytes = max(min(cmp.Or(config.InflightBytes, maxInflightBytes), maxInflightBytes), replication.MaxAppendBytes)
-	if config.Room == nil {
-		config.Room = Ample
+	if config.Allow == nil {
+		config.Allow = Ample
 	}
 	if config.FleetFormat == nil {
 		config.FleetFormat = func() Format { return CurrentFormat }
@@ -150,7 +150,7 @@ func (r *Replica) load() error {
 	r.identity.Term = max(r.identity.Term, checkpoint.Term)
 	r.format = max(Format(checkpoint.Format), BaseFormat)
 	r.arrivals = raftlog.Arrivals{}
-	r.holdCheckpoint()
+	r.embargoCheckpoint()
 	r.setMembership(checkpoint.Membership)
 	if err := r.machine.Load(&r.table, r.scanner(view)); err != nil {
 		return fmt.Errorf("load the state: %w", err)

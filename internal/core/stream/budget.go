@@ -37,7 +37,7 @@ type Budget struct {
 // Observe takes the time from a frame's arrival to its answer.
 func (b *Budget) Observe(bytes int, hungry bool, arrivedAt, now, roundTrip time.Duration) {
 	took := max(now-arrivedAt-time.Duration(bytes)*time.Second/copyRate, roundTrip, time.Millisecond)
-	switch calm := now-b.hungryAt > missedAfter; {
+	switch calm := now-b.hungryAt > presumedDeadAfter; {
 	case calm && !hungry:
 		b.usual = cmp.Or(b.usual, took)
 		b.usual += (took - b.usual) / 32
@@ -67,10 +67,10 @@ func (b *Budget) Observe(bytes int, hungry bool, arrivedAt, now, roundTrip time.
 // shareAt lets a share that nobody is hungry for fall back to the first. A stream that is not hungry uses under half of it.
 func (b *Budget) shareAt(now time.Duration) float64 {
 	calm := now - b.hungryAt
-	if calm <= missedAfter && b.share > 0 {
+	if calm <= presumedDeadAfter && b.share > 0 {
 		return b.share
 	}
-	return max(b.share/float64(1+calm/missedAfter), firstShare)
+	return max(b.share/float64(1+calm/presumedDeadAfter), firstShare)
 }
 
 func pipeline(roundTrip time.Duration) float64 {

@@ -26,6 +26,6 @@ func (f *fetching) answered(count, bytes int, now time.Time) {
 // admits reports whether there is credit for an operation.
 func (s *stream) admits(op *Operation, now time.Time) bool {
 	f := &s.fetching
-	hasRoom := f.inFlight < frameFetches || f.inFlight < f.window && now.Sub(f.answeredAt) < KeptFor
-	return s.allows(op.class) && (hasRoom || !op.fetches())
+	fits := f.inFlight < frameFetches || f.inFlight < f.window && now.Sub(f.answeredAt) < KeptFor
+	return s.allows(op.class) && (fits || !op.fetches())
 }

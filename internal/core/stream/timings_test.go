@@ -16,7 +16,7 @@ func TestTimingsFitTogether(t *testing.T) {
 		"a node leaves an idle stream before its leader does":      {freshFor + limits.RequestTimeout, KeptFor},
 		"pings come before any call is repeated":                   {grain, restTime, 2 * lateAfter, resendAfter, resendBulkAfter},
 		"a request outlasts a slow way, a proxy and another try":   {2*bulkPatience + maxPingPause + earlyFor, limits.RequestTimeout},
-		"peers can miss a replica before its subscribers leave it": {missedAfter + pingPeriod, bulkPatience},
+		"peers can miss a replica before its subscribers leave it": {presumedDeadAfter + pingPeriod, bulkPatience},
 	} {
 		require.IsNonDecreasing(t, ordered, reason)
 	}

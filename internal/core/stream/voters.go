@@ -38,9 +38,9 @@ type voter struct {
 	pushedAt time.Time
 	// heardLeaderAt is when this replica, by its last status, had last heard the leader.
 	heardLeaderAt time.Time
-	// holdID names the replica's latest hold, which is over by holdUntil.
-	holdID    uint64
-	holdUntil time.Time
+	// embargoID names the replica's latest hold, which is over by embargoUntil.
+	embargoID    uint64
+	embargoUntil time.Time
 	// unfit says that the replica has no leader, is catching up or does not exist.
 	unfit     bool
 	restUntil time.Time
@@ -76,13 +76,13 @@ func (v *voter) way() string { return cmp.Or(v.via, v.door) }
 // groupState is the caller's view of one group, and what waits for it.
 type groupState struct {
 	arrears
-	traffic traffic
-	held    deque.Deque[heldReply]
-	id      group.ID
-	known   Members
-	voters  []*voter // Nearest first.
-	leader  string
-	term    uint64
+	traffic   traffic
+	embargoed deque.Deque[embargoedReply]
+	id        group.ID
+	known     Members
+	voters    []*voter // Nearest first.
+	leader    string
+	term      uint64
 	// applied is a log index that a replica with a leader reported at ledAt.
 	applied uint64
 	ledAt   time.Time
@@ -188,8 +188,8 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 		g.stream.window = int(min(reply.Window, maxWindow))
 	}
 	for _, peer := range reply.Status.GetPeers() {
-		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > missedAfter {
-			v.missedAt, news = now, news || now.Sub(v.missedAt) > missedAfter
+		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > presumedDeadAfter {
+			v.missedAt, news = now, news || now.Sub(v.missedAt) > presumedDeadAfter
 			// A replica that its leader does not hear gets no grants to pass on, even if it lives.
 			if reply.Leader == site && !reply.Starved && c.desert(g, v) {
 				news = true

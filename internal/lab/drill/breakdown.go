@@ -86,7 +86,7 @@ func (l *layout) breakDown(summary *check.Summary, milestones []milestone, workl
 	ttl := cmp.Or(workload.TTL, limits.DefaultTTL)
 	// The last renewal may have left a whole period before the fault. A cell may deal early, but heirs must wait.
 	over := ttl - limits.RenewalPeriod + roundTrip
-	dealt := over - limits.MostHold
+	dealt := over - limits.MostEmbargo
 	delivered := max(over, dealt+roundTrip)
 	return []Stage{
 		{"election", overCells(loggedLeader), 0},

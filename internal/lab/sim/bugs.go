@@ -39,8 +39,8 @@ const (
 	shortensPermits bug = "a permit that the cell takes for shorter"
 	// ignoresStrain has every node take itself to be well.
 	ignoresStrain bug = "nodes that do not know that they are starved"
-	// ignoresHold has callers learn of an expiry as soon as it is applied.
-	ignoresHold bug = "heirs that do not wait"
+	// ignoresEmbargo has callers learn of an expiry as soon as it is applied.
+	ignoresEmbargo bug = "heirs that do not wait"
 )
 
 func (b bug) altersCommands() bool {

@@ -12,8 +12,8 @@ import (
 )
 
 // confine changes what a site's replica is told of its room.
-func (s scene) confine(site string, change func(*replica.Room)) {
-	s.byName[site].members[0].core.Room = func(use replica.Use) replica.Room {
+func (s scene) confine(site string, change func(*replica.Allowance)) {
+	s.byName[site].members[0].core.Allow = func(use replica.Use) replica.Allowance {
 		room := replica.Ample(use)
 		change(&room)
 		return room
@@ -31,7 +31,7 @@ func TestLogThatDoesNotFitInMemoryIsHeldOnDisk(t *testing.T) {
 	fleet.checkpointBytes = 300
 	scriptIn(t, fleet, 1, func(s scene) {
 		s.lagBehind(s.byName["D1"])
-		s.confine("A1", func(room *replica.Room) { room.Log = 16 << 10 })
+		s.confine("A1", func(room *replica.Allowance) { room.Log = 16 << 10 })
 		stop := s.writeOn()
 		s.await(2*time.Minute, "D1 to catch up", s.caughtUp("D1"))
 		require.Equal(t, 1, s.counts.Snapshots)
@@ -45,7 +45,7 @@ func TestACopyThatIsGivenUpFreesItsPart(t *testing.T) {
 	for name, end := range map[string]func(s scene){
 		"the source is gone": func(s scene) { s.network.split(s.at("D1"), s.sites) },
 		"the disk is used up": func(s scene) {
-			s.confine("D1", func(room *replica.Room) { room.Shortage = &wire.Shortage{Disk: wire.Shortage_EXHAUSTED} })
+			s.confine("D1", func(room *replica.Allowance) { room.Shortage = &wire.Shortage{Disk: wire.Shortage_EXHAUSTED} })
 		},
 	} {
 		script(t, func(s scene) {

@@ -67,7 +67,7 @@ func TestAVoterThatCanSaveNoCheckpointNeitherLeadsNorCounts(t *testing.T) {
 			s.runFor(5 * time.Second)
 			site := s.byName[victim]
 			site.savesStall = true
-			s.confine(victim, func(room *replica.Room) { room.Disk = 0 })
+			s.confine(victim, func(room *replica.Allowance) { room.Disk = 0 })
 			for range 6 {
 				s.operator.put(&wire.Mutation{Key: key, Fence: 1 << 50, Value: make([]byte, 512<<10)}, identity)
 			}

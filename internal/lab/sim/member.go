@@ -56,7 +56,7 @@ func (s *site) startMember(number int) {
 	err := m.open(replica.Config{
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
-		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, HeldLogBytes: w.heldLogBytes, Tombstone: s.tombstones[number],
+		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, KeptLogBytes: w.keptLogBytes, Tombstone: s.tombstones[number],
 		Committed: m.committed, WallTime: s.wallTime, Exposures: s.exposures(), TTL: w.sessionTTL,
 		Drained: func(site string) bool { return w.byName[site].drained },
 	})

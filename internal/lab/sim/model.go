@@ -379,7 +379,7 @@ func (m *model) reveal(key string, seen fact) {
 }
 
 // checkBeliefs is stricter than "never two believers": a belief must end before its lease does. Only an
-// expiry may come up to a hold sooner, and then the belief must end before any grant or read shows it.
+// expiry may come up to an embargo sooner, and then the belief must end before any grant or read shows it.
 func (m *model) checkBeliefs(c *controller) {
 	if !m.w.saneClocks() || !c.up {
 		return
@@ -388,7 +388,7 @@ func (m *model) checkBeliefs(c *controller) {
 		r := m.records[h.key]
 		live := r.owned && r.fence == h.fence && r.holder == c.session
 		expiredAt, unseen := r.expired[h.fence]
-		if !live && c.believes(h) && !slices.Contains(r.seized, h.fence) && (!unseen || m.w.now-expiredAt > limits.MostHold) {
+		if !live && c.believes(h) && !slices.Contains(r.seized, h.fence) && (!unseen || m.w.now-expiredAt > limits.MostEmbargo) {
 			m.w.fail(oneBeliever, "%v believes in %s under fence %d; it is %+v", c, h.key, h.fence, r.fact)
 		}
 	}

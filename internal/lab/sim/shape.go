@@ -48,7 +48,7 @@ type shape struct {
 	// lag is how long a replica may take to look at its inbox, and syncTime a disk to sync.
 	lag, syncTime                             time.Duration
 	maxDrift                                  int64
-	checkpointBytes, chunkBytes, heldLogBytes int
+	checkpointBytes, chunkBytes, keptLogBytes int
 	ttls                                      []time.Duration
 	// steadySyncs makes every sync take the whole syncTime.
 	steadySyncs bool

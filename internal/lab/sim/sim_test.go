@@ -134,7 +134,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 // Few random runs lose a whole region among voters that are near enough to each other for this bug to show.
 func TestHeirsThatDoNotWaitAreCaught(t *testing.T) {
-	for planted, expected := range map[bug]rule{"": "", ignoresHold: oneBeliever} {
+	for planted, expected := range map[bug]rule{"": "", ignoresEmbargo: oneBeliever} {
 		w := newWorld(1, story(t))
 		w.shape, w.quiet, w.bug = plainShape(), true, planted
 		w.regions = 3

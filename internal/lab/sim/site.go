@@ -187,7 +187,7 @@ func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
 
 // Reply implements replica.Network.
 func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
-	if s.w.model.checkReply(s, reply); s.w.bug == ignoresHold {
+	if s.w.model.checkReply(s, reply); s.w.bug == ignoresEmbargo {
 		reply.HoldUs = 0
 	}
 	s.w.network.send(s, to, path, transport.KindReply, wire.Encode(reply))

@@ -90,7 +90,7 @@ func TestSnapshotOutlastsManyCheckpoints(t *testing.T) {
 
 func TestLogIsHeldOnlyUpToItsLimit(t *testing.T) {
 	fleet := plainShape()
-	fleet.checkpointBytes, fleet.heldLogBytes = 300, 16<<10
+	fleet.checkpointBytes, fleet.keptLogBytes = 300, 16<<10
 	scriptIn(t, fleet, 1, func(s scene) {
 		s.lagBehind(s.byName["D1"])
 		stop := s.writeOn()

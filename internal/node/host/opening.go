@@ -54,7 +54,7 @@ func (r *runner) open() (*store.Store, error) {
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone, Barred: r.barred, Committed: r.committed,
 		WallTime: func() int64 { return time.Now().UnixMilli() },
 		TTL:      func() time.Duration { return h.Topology().Settings.SessionTTL() },
-		Room:     r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
+		Allow:    r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: h.exposures, Drained: h.Drained, FleetFormat: h.Format,
 	}
 	if r.id.IsCell() {

@@ -76,10 +76,10 @@ func newTenant(h *Host) *tenant {
 }
 
 // holds records what the replica uses, and returns what it may.
-func (t *tenant) holds(use replica.Use) replica.Room {
+func (t *tenant) holds(use replica.Use) replica.Allowance {
 	h := t.host
 	space := h.room.disk.Space()
-	room := replica.Room{
+	room := replica.Allowance{
 		Log: t.log.Hold(use.Log), Preloaded: t.preloaded.Hold(use.Preloaded), Events: t.events.Hold(use.Events),
 		Disk: int(space.LogBytes), Slack: int(space.SlackBytes), Hushed: h.now() < time.Duration(h.room.hushedUntil.Load()),
 	}

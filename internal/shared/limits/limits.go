@@ -36,8 +36,8 @@ const (
 // LongTTL is the longest for which a stalled client counts on being ended after just its TTL.
 const LongTTL = 5 * time.Second
 
-// MostHold is how much sooner than its TTL a session's records may start on their way to its heirs.
-const MostHold = 300 * time.Millisecond
+// MostEmbargo is how much sooner than its TTL a session's records may start on their way to its heirs.
+const MostEmbargo = 300 * time.Millisecond
 
 // NarrowestLink is the fewest bytes a second at which a connection that is silent behind a large message counts as working.
 const NarrowestLink = 64 << 10

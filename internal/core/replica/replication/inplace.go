@@ -12,15 +12,15 @@ import (
 // A copied frame becomes an entry in the memory in which it arrived. In a burst, fresh memory costs more in page faults
 // than all that is then done with it.
 
-// withHeader returns a header followed by a frame's command. That uses up the frame's room, if it lies just before the command.
+// withHeader returns a header followed by a frame's command. That uses up the frame's headroom, if it lies just before the command.
 func withHeader(header []byte, frame *wire.Request) []byte {
-	room, command := frame.HeaderRoom, frame.Command
-	at := len(room) + 1 + protowire.SizeVarint(uint64(len(command)))
+	headroom, command := frame.HeaderRoom, frame.Command
+	at := len(headroom) + 1 + protowire.SizeVarint(uint64(len(command)))
 	end := at + len(command)
-	if len(header) > at || at == end || end > cap(room) || &room[:end][at] != &command[0] {
+	if len(header) > at || at == end || end > cap(headroom) || &headroom[:end][at] != &command[0] {
 		return slices.Concat(header, command)
 	}
-	data := room[at-len(header) : end]
+	data := headroom[at-len(header) : end]
 	copy(data, header)
 	return data
 }

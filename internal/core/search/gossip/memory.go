@@ -14,8 +14,8 @@ const (
 	modestShare = 8
 )
 
-// Room shares out bytes among owners, so that one cannot take what others need.
-type Room interface {
+// Budget shares out bytes among owners, so that one cannot take what others need.
+type Budget interface {
 	Take(owner string, bytes int64) bool
 	Give(owner string, bytes int64)
 }
@@ -24,7 +24,7 @@ type Room interface {
 type Memory struct {
 	// Jobs has the queries under way and their rows, by the identity or the node that asks. Each
 	// takes JobBytes to start, or is refused. Rows that do not fit are left out, and the answer is flagged.
-	Jobs     Room
+	Jobs     Budget
 	JobBytes int64
 	// BatchBytes bounds the batches of a member, and again those of a porter. A site whose batch does
 	// not fit is flagged.

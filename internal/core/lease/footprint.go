@@ -30,14 +30,14 @@ func (s *State) Use() replica.Use {
 	return replica.Use{
 		Saved:     1 + s.sizes.values + 2*s.sizes.keys + records*recordSavedBytes + receipts*receiptSavedBytes + s.sizes.noticeBytes + s.sizes.notices*noticeSavedBytes,
 		Index:     s.sizes.keys + records*recordIndexBytes + receipts*receiptIndexBytes + s.sizes.noticeBytes + s.sizes.notices*noticeIndexBytes,
-		Preloaded: s.preloaded.bytes, Events: s.events.held(), Past: s.chronicle.held(),
+		Preloaded: s.preloaded.bytes, Events: s.events.memory(), Past: s.chronicle.memory(),
 	}
 }
 
 // Confine implements replica.Sized.
-func (s *State) Confine(room replica.Room) {
-	s.preloaded.lacks = max(maxPreloadedBytes-room.Preloaded, 0)
-	for s.events.held() > room.Events {
+func (s *State) Confine(allowed replica.Allowance) {
+	s.preloaded.lacks = max(maxPreloadedBytes-allowed.Preloaded, 0)
+	for s.events.memory() > allowed.Events {
 		s.events.dropOldest()
 	}
 }
@@ -54,7 +54,7 @@ func (s *State) setShortage(shortage *wire.Shortage) {
 	}
 }
 
-// refuseRecord returns the answer to the creation of a record, if there is no room for one.
+// refuseRecord returns the answer to the creation of a record, if a voter lacks the disk or the memory for one.
 func (s *State) refuseRecord() *wire.Result {
 	switch short := s.saved.Shortage; {
 	case short.GetMemory():
@@ -65,7 +65,7 @@ func (s *State) refuseRecord() *wire.Result {
 	return nil
 }
 
-// refusePage returns the answer to a page of a home that moves here or is restored, if there is no room for it.
+// refusePage returns the answer to a page of a home that moves here or is restored, if a voter lacks the disk or the memory for it.
 func (s *State) refusePage() *wire.Result {
 	if s.saved.Shortage.GetDisk() != wire.Shortage_ENOUGH {
 		return s.diskFull()
@@ -73,7 +73,7 @@ func (s *State) refusePage() *wire.Result {
 	return s.refuseRecord()
 }
 
-// refuseGrowth returns the answer to a write, if there is no room for its values.
+// refuseGrowth returns the answer to a write, if a voter lacks the disk or the memory for its values.
 func (s *State) refuseGrowth(mutations []*wire.Mutation) *wire.Result {
 	disk := s.saved.Shortage.GetDisk()
 	if disk == wire.Shortage_ENOUGH {

@@ -16,7 +16,7 @@ const (
 	largeCommandBytes = 64 << 10
 )
 
-// Use is what a replica holds, in bytes.
+// Use is what a replica uses, in bytes.
 type Use struct {
 	// Log is the entries in memory, and with them the values that no checkpoint has saved.
 	Log int
@@ -27,8 +27,8 @@ type Use struct {
 	Past int
 }
 
-// Room is what a node can spare for one replica, in bytes. It changes with what its others use.
-type Room struct {
+// Allowance is what a node can spare for one replica, in bytes. It changes with what its others use.
+type Allowance struct {
 	// Log, Preloaded and Events bound the same fields of Use.
 	Log, Preloaded, Events int
 	// Disk bounds the log beyond the checkpoint. Slack is a log so short that it needs none.
@@ -39,21 +39,21 @@ type Room struct {
 	Hushed bool
 }
 
-// Ample is the room of a replica that has a large machine to itself.
-func Ample(Use) Room {
-	return Room{Log: 1 << 30, Preloaded: math.MaxInt, Events: math.MaxInt, Disk: math.MaxInt, Slack: math.MaxInt}
+// Ample is the allowance of a replica that has a large machine to itself.
+func Ample(Use) Allowance {
+	return Allowance{Log: 1 << 30, Preloaded: math.MaxInt, Events: math.MaxInt, Disk: math.MaxInt, Slack: math.MaxInt}
 }
 
-// Sized is a Machine that knows what it holds.
+// Sized is a Machine that knows what it uses.
 type Sized interface {
 	Use() Use
 	// Confine changes no answer but how far back a watcher may start.
-	Confine(room Room)
+	Confine(allowed Allowance)
 }
 
 // footprint follows a replica's use of its node.
 type footprint struct {
-	Room
+	Allowance
 	// unapplied is the log after the applied index. It overstates that from when entries are replaced
 	// until all are applied. kept is the log in memory that the checkpoint covers.
 	unapplied, kept int
@@ -74,25 +74,25 @@ func (r *Replica) unsavedLimit() int {
 	return max(min(r.footprint.Log/3*2, r.footprint.Disk), minUnsavedBytes)
 }
 
-// logRoom is how much the log may grow before a checkpoint must have saved some of it.
-func (r *Replica) logRoom() int { return r.unsavedLimit() - r.unsavedLog() }
+// logSpace is how much the log may grow before a checkpoint must have saved some of it.
+func (r *Replica) logSpace() int { return r.unsavedLimit() - r.unsavedLog() }
 
-// hasRoomFor reports whether a leader may take a command of this size.
-func (r *Replica) hasRoomFor(bytes int) bool {
+// hasSpaceFor reports whether a leader may take a command of this size.
+func (r *Replica) hasSpaceFor(bytes int) bool {
 	if bytes > largeCommandBytes {
-		return r.logRoom() > 0
+		return r.logSpace() > 0
 	}
-	return r.logRoom() > -r.unsavedLimit()/4
+	return r.logSpace() > -r.unsavedLimit()/4
 }
 
 // sheds reports whether to drop a message, which Raft takes for loss. Entries that only wait to be
 // committed are no reason to: it may take more entries to commit them.
 func (r *Replica) sheds(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.logRoom() < -r.unsavedLimit()/2 &&
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.logSpace() < -r.unsavedLimit()/2 &&
 		(r.table.saving != nil || !r.writer.Idle() || len(r.applying.batches) > 0)
 }
 
-// fit tells the node what the replica holds, and gives up what no longer fits.
+// fit tells the node what the replica uses, and gives up what no longer fits.
 func (r *Replica) fit() {
 	f := &r.footprint
 	var use Use
@@ -105,8 +105,8 @@ func (r *Replica) fit() {
 	}
 	f.live, use.Log = use.Saved, f.kept+r.unsavedLog()+use.Past
 	f.past = use.Past
-	if f.Room = r.Room(use); isSized {
-		sized.Confine(f.Room)
+	if f.Allowance = r.Allow(use); isSized {
+		sized.Confine(f.Allowance)
 	}
 	if f.kept > r.keptLimit() {
 		r.compact(0)
@@ -114,7 +114,7 @@ func (r *Replica) fit() {
 }
 
 func (r *Replica) keptLimit() int {
-	return min(max(r.footprint.Log-r.unsavedLog(), r.footprint.Log/3), r.HeldLogBytes)
+	return min(max(r.footprint.Log-r.unsavedLog(), r.footprint.Log/3), r.KeptLogBytes)
 }
 
 // Shortage says why the group should not grow, or is nil. Any working voter's shortage counts, since
@@ -151,13 +151,13 @@ func severity(shortage *wire.Shortage) int {
 	return 2 * int(shortage.Disk)
 }
 
-// full reports whether the replica needs room that only an overdue checkpoint could make.
+// full reports whether the replica needs space that only an overdue checkpoint could make.
 func (r *Replica) full() bool {
-	return r.table.saving != nil && r.now-r.table.takenAt > detector.StallAfter && (r.logRoom() <= 0 || r.exhausted())
+	return r.table.saving != nil && r.now-r.table.takenAt > detector.StallAfter && (r.logSpace() <= 0 || r.exhausted())
 }
 
 func (r *Replica) exhausted() bool {
-	return r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED || r.now < r.snapshots.noRoomUntil && r.detector.Behind()
+	return r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED || r.now < r.snapshots.diskFullUntil && r.detector.Behind()
 }
 
 // lagging is the opposite of having caught up, and being able to take more.

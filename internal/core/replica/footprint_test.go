@@ -14,11 +14,11 @@ import (
 // confine gives a replica so much memory for its log, and returns the most that it has said it holds.
 func confine(l *loner, bytes int) (most *int) {
 	most = new(int)
-	l.core.Room = func(use Use) Room {
+	l.core.Allow = func(use Use) Allowance {
 		*most = max(*most, use.Log)
-		room := Ample(use)
-		room.Log = bytes
-		return room
+		allowed := Ample(use)
+		allowed.Log = bytes
+		return allowed
 	}
 	return most
 }
@@ -30,17 +30,17 @@ func logBytes(t *testing.T, r *Replica) int {
 	return raftlog.Bytes(entries)
 }
 
-func TestTheLogStaysWithinItsRoom(t *testing.T) {
-	const room = 24 << 20
+func TestTheLogStaysWithinItsAllowance(t *testing.T) {
+	const allowed = 24 << 20
 	l := newLoner(t)
-	most := confine(l, room)
+	most := confine(l, allowed)
 	write := func(command []byte) {
 		l.ask(&wire.Request{Command: command})
 		l.run(3, time.Millisecond)
 	}
 	for range 100 {
 		write(mebibyte)
-		require.LessOrEqual(t, logBytes(t, l.core), room)
+		require.LessOrEqual(t, logBytes(t, l.core), allowed)
 	}
 	require.Equal(t, map[wire.Reply_Outcome]int{wire.Reply_OK: 100}, l.outcomes)
 
@@ -49,10 +49,10 @@ func TestTheLogStaysWithinItsRoom(t *testing.T) {
 	for range 200 {
 		write(mebibyte)
 	}
-	require.LessOrEqual(t, l.outcomes[wire.Reply_OK], room>>20)
+	require.LessOrEqual(t, l.outcomes[wire.Reply_OK], allowed>>20)
 	require.Equal(t, 200, l.outcomes[wire.Reply_OK]+l.outcomes[wire.Reply_BUSY])
 	require.LessOrEqual(t, logBytes(t, l.core), *most)
-	require.LessOrEqual(t, *most, room+2*len(mebibyte))
+	require.LessOrEqual(t, *most, allowed+2*len(mebibyte))
 
 	clear(l.outcomes)
 	write([]byte("small"))
@@ -81,10 +81,10 @@ func TestEntriesAreShedFarBehindACheckpoint(t *testing.T) {
 
 func TestAFailoverPutsCheckpointsOff(t *testing.T) {
 	l, hushed := newLoner(t), true
-	l.core.Room = func(use Use) Room {
-		room := Ample(use)
-		room.Hushed = hushed
-		return room
+	l.core.Allow = func(use Use) Allowance {
+		allowed := Ample(use)
+		allowed.Hushed = hushed
+		return allowed
 	}
 	before := l.checkpoint.Index
 	for range 2 * defaultCheckpointBytes >> 20 {

@@ -7,7 +7,7 @@ import (
 )
 
 // ration puts a change in the voters' shortage into the log, and reports whether it proposed one. All
-// replicas so refuse the same writes, whichever of them lacks the room.
+// replicas so refuse the same writes, whichever of them has the shortage.
 func (c *Cell) ration() bool {
 	now, logged := c.Shortage(), c.state.Shortage()
 	if c.rationing || now.GetDisk() == logged.GetDisk() && now.GetMemory() == logged.GetMemory() && now.GetSite() == logged.GetSite() {

@@ -10,8 +10,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// carried is a cell led by A1, whose neighbour A2 carries for C1. With B's voters gone, every commit needs all three.
-func carried(t *testing.T, act func(s scene, writeFor func(time.Duration) (slowest time.Duration))) {
+// relayed is a cell led by A1, whose neighbour A2 relays for C1. With B's voters gone, every commit needs all three.
+func relayed(t *testing.T, act func(s scene, writeFor func(time.Duration) (slowest time.Duration))) {
 	fleet := plainShape()
 	fleet.regions, fleet.jitter = 3, 20*time.Millisecond
 	scriptIn(t, fleet, 1, func(s scene) {
@@ -36,15 +36,15 @@ func carried(t *testing.T, act func(s scene, writeFor func(time.Duration) (slowe
 }
 
 func TestCarriedAppendsCostNoRoundTrip(t *testing.T) {
-	carried(t, func(s scene, writeFor func(time.Duration) time.Duration) {
+	relayed(t, func(s scene, writeFor func(time.Duration) time.Duration) {
 		before := s.counts.Consignments
 		require.Less(t, writeFor(5*time.Second), s.network.RoundTrip("A", "C")+80*time.Millisecond)
 		require.Greater(t, s.counts.Consignments, before+20)
 	})
 }
 
-func TestLeaderGoesRoundACarrierThatCannotDeliver(t *testing.T) {
-	carried(t, func(s scene, writeFor func(time.Duration) time.Duration) {
+func TestLeaderGoesRoundARelayThatCannotDeliver(t *testing.T) {
+	relayed(t, func(s scene, writeFor func(time.Duration) time.Duration) {
 		s.network.split(s.at("A2"), s.at("C1"))
 		require.Less(t, writeFor(3*time.Second), 3*time.Second)
 		before := s.counts.Consignments

@@ -8,45 +8,46 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// hold lets an entry commit and its answers travel before anyone may learn of it. Once a replica has
+// embargo lets an entry commit and its answers travel before anyone may learn of it. Once a replica has
 // applied such an entry its replies say how much longer that is, and their receivers keep them so long.
 // Each replica counts from when it first had the entry, which is no sooner than its proposer did.
-type hold struct {
+// Entries, checkpoints and replies have it in the fields hold_us and hold_id.
+type embargo struct {
 	from  uint64
 	until time.Duration
 	// announced is the last end that the subscribers were told of.
 	announced time.Duration
 }
 
-func (h *hold) add(now time.Duration, index uint64, wait time.Duration) {
+func (h *embargo) add(now time.Duration, index uint64, wait time.Duration) {
 	if now >= h.until || index < h.from {
 		h.from = index
 	}
 	h.until = max(h.until, now+wait)
 }
 
-// holdCheckpoint covers the entries that a checkpoint stands for, and that the replica may never have seen.
-func (r *Replica) holdCheckpoint() {
+// embargoCheckpoint covers the entries that a checkpoint stands for, and that the replica may never have seen.
+func (r *Replica) embargoCheckpoint() {
 	if _, leased := r.machine.(Leased); leased && r.applied > 1 {
-		r.hold.add(r.now, 0, limits.MostHold+time.Duration(r.table.saved.GetHoldUs())*time.Microsecond)
+		r.embargo.add(r.now, 0, limits.MostEmbargo+time.Duration(r.table.saved.GetHoldUs())*time.Microsecond)
 	}
 }
 
-func (r *Replica) noteHold(reply *wire.Reply) {
-	if r.applied >= r.hold.from && r.now < r.hold.until {
-		r.describeHold(reply)
+func (r *Replica) noteEmbargo(reply *wire.Reply) {
+	if r.applied >= r.embargo.from && r.now < r.embargo.until {
+		r.describeEmbargo(reply)
 	}
 }
 
-func (r *Replica) describeHold(reply *wire.Reply) {
-	reply.HoldUs = Microseconds(r.hold.until - r.now)
-	reply.HoldId = r.origin + uint64(r.hold.until)
+func (r *Replica) describeEmbargo(reply *wire.Reply) {
+	reply.HoldUs = Microseconds(r.embargo.until - r.now)
+	reply.HoldId = r.origin + uint64(r.embargo.until)
 }
 
-// AnnounceHold tells the subscribers' nodes when the hold will end, while their connections are still empty. Pages of
-// values queue for tenths of a second, and a node that counted from each page's arrival would add that time to the hold.
-func (r *Replica) AnnounceHold() {
-	h := &r.hold
+// AnnounceEmbargo tells the subscribers' nodes when the embargo will end, while their connections are still empty. Pages of
+// values queue for tenths of a second, and a node that counted from each page's arrival would add that time to the embargo.
+func (r *Replica) AnnounceEmbargo() {
+	h := &r.embargo
 	if r.now >= h.until || h.announced == h.until {
 		return
 	}
@@ -60,7 +61,7 @@ func (r *Replica) AnnounceHold() {
 	slices.Sort(sites)
 	for _, site := range slices.Compact(sites) {
 		notice := &wire.Reply{Group: uint64(r.Group)}
-		r.describeHold(notice)
+		r.describeEmbargo(notice)
 		r.Network.Reply(site, PathRequest, notice)
 	}
 }
