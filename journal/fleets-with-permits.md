@@ -107,6 +107,23 @@ Machines were 63% busy in the calm, and the busiest 94%. We have not traced the 
 All the runs above had a [fault in the sponsors' patience](patience-of-the-crowd.md#a-fault-in-the-first-version), which could explain the slow tail of small cells.
 On one machine, cells of 10 sites are quicker than 20 and cost more, and 3,000 sites do not fit. So we ask the 128 machines, and the 60 small ones beside them: 20 and 10 in turn, then loss, then search's 50,000 queries a second.
 
+At `109cbc45`, in their order. None had a violation or a false failover.
+
+| Run | 128 of four cores: gap p50 / p99, s | Stall p99, s | Doubts | Cores | 60 of one core: gap, s | Stall, s |
+|---|---|---|---|---|---|---|
+| Cells of 20 | 2.39 / 3.29 | 0.30 | 4,487 | 104 | 2.55 / 2.77 | 0.24 |
+| Cells of 10 | 2.28 / 5.10 | 0.35 | 4,440 | 114 | 2.27 / 2.72 | 0.23 |
+| 50,000 queries a second, with near clocks | 2.86 / 5.16 | 0.85 | 4,030 | 179 | | |
+| 1% loss | 2.79 / 4.14 | 0.65 | 2,486 | 118 | 2.63 / 3.39 | 1.35 |
+
+Cells of 10 gain nothing at p99, which the slowest machine sets. The default stays 20.
+The fleet answered 49,554 queries a second, but **that run failed**: it refused 14 of them in the calm, and 595 writes failed. Its machines were three quarters busy. The other runs passed.
+
+## Do fresh pages matter on small machines?
+
+In a profile of the 60, a new leader's second of burst went to the machines' tunnel (0.33 s), to page faults (0.12), to the node's own work (0.19), and to time that the guest does not see.
+On our own machine page faults cost a fifth of that. So only those machines can say whether touching the pages in advance pays.
+
 ## Next
 
 - Why first writes took 18 s more than their grants in the grown fleet.
