@@ -145,7 +145,7 @@ func (n *Node) adopt(incarnation uint64) bool {
 	return n.membership.Cluster().Incarnation == incarnation
 }
 
-// stampDisk comes before any data is saved, and so waits for room. A node that has its stamp starts
+// stampDisk comes before any data is saved, and so waits for space. A node that has its stamp starts
 // without, since its replicas sync the folder before they open.
 func (m *membership) stampDisk(log *slog.Logger) error {
 	m.mu.Lock()

@@ -171,7 +171,7 @@ func (n *Node) startDirectory() error {
 		Prober: probe.New(n.Network, n.Routes, n.Host.Replicas, transport.HasBBR()), Log: n.Log,
 		Incarnation: func() uint64 { return n.membership.Cluster().Incarnation },
 	})
-	n.Steward.Prober.Room, n.Steward.Prober.Disk = n.Host.Room, n.membership.disk
+	n.Steward.Prober.DiskSpace, n.Steward.Prober.Disk = n.Host.DiskSpace, n.membership.disk
 	n.Metrics.MustRegister(n.Steward)
 	n.Network.Handle(transport.KindDirectory, func(from string, payload []byte) {
 		if message := (&wire.DirectoryMessage{}); message.UnmarshalVT(payload) == nil {

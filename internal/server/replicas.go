@@ -18,7 +18,7 @@ const resignTimeout = 3 * time.Second
 
 // startReplicas runs the replicas that the disk holds, and any that their groups ask for later.
 func (n *Node) startReplicas() (err error) {
-	network := &heldNetwork{Network: n.Network}
+	network := &gatedNetwork{Network: n.Network}
 	n.Host, err = host.New(host.Config{
 		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, DurableMarkDir: n.Config.DurableMarkDir, Network: network,
 		Topology: n.Topology, Roster: n.Routes, Retired: n.retired, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
@@ -57,14 +57,14 @@ func (n *Node) startReplicas() (err error) {
 	return nil
 }
 
-// heldNetwork keeps a starting node's replicas deaf until it has asked for newer maps. Otherwise the
+// gatedNetwork keeps a starting node's replicas deaf until it has asked for newer maps. Otherwise the
 // voters of a cell that was retired while they were down could elect a leader, and serve, before they hear of it.
-type heldNetwork struct {
+type gatedNetwork struct {
 	transport.Network
 	released atomic.Bool
 }
 
-func (h *heldNetwork) Handle(kind transport.Kind, handler transport.Handler) {
+func (h *gatedNetwork) Handle(kind transport.Kind, handler transport.Handler) {
 	h.Network.Handle(kind, func(from string, payload []byte) {
 		if kind != transport.KindGroup || h.released.Load() {
 			handler(from, payload)

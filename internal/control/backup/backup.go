@@ -65,8 +65,8 @@ func (k *Keeper) answering(ctx context.Context, regions []group.ID) map[group.ID
 	return answered
 }
 
-// checkRoom refuses a cell that would refuse pages.
-func (k *Keeper) checkRoom(ctx context.Context, cell group.ID) error {
+// checkShortage refuses a cell that would refuse pages.
+func (k *Keeper) checkShortage(ctx context.Context, cell group.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, mapPatience)
 	defer cancel()
 	response, err := k.Caller.Ping(ctx, cell)

@@ -64,7 +64,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	intake.AwaitsMore = root.AwaitsRestore && !listsAll(request.Summary)
 	if request.DryRun {
 		intake.Opened, intake.Closed = sortOthers(s, request)
-		return intake, k.checkRooms(ctx, s, request, intake.Floor)
+		return intake, k.checkShortages(ctx, s, request, intake.Floor)
 	}
 	// A new cluster goes on awaiting its restore, and so opens no other home, until the old leases have run out.
 	step, early := proto.CloneOf(request), k.tooEarly(request.Summary.ClusterId)
@@ -154,15 +154,15 @@ func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginResto
 	return s, nil
 }
 
-// checkRooms refuses a restore that would stop at a cell's first page.
-func (k *Keeper) checkRooms(ctx context.Context, s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64) error {
+// checkShortages refuses a restore that would stop at a cell's first page.
+func (k *Keeper) checkShortages(ctx context.Context, s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64) error {
 	filling := map[group.ID]bool{}
 	for _, home := range request.Summary.Homes {
 		if h := s.holders[home.Name]; home.Records > 0 && s.answers(h.cell) && (h.state.GetRestoring() || !filledBy(h.state, request.Source, floor)) {
 			filling[h.cell] = true
 		}
 	}
-	return each(slices.Sorted(maps.Keys(filling)), func(_ int, cell group.ID) error { return k.checkRoom(ctx, cell) })
+	return each(slices.Sorted(maps.Keys(filling)), func(_ int, cell group.ID) error { return k.checkShortage(ctx, cell) })
 }
 
 // addable lists the homes that a restore adds if the cluster lacks them. A new cluster gets all the backup's, or the others would pass for empty.

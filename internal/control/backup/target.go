@@ -18,7 +18,7 @@ func named(cell directory.Placed, to string) bool {
 	return to == "" || to == cell.Region || to == cell.ID.String()
 }
 
-// chooseTarget picks the nearest cell, with the fewest homes, that has room and whose region can record them.
+// chooseTarget picks the nearest cell, with the fewest homes, that has space and whose region can record them.
 func (k *Keeper) chooseTarget(ctx context.Context, s *survey, lost group.ID, to string) (group.ID, error) {
 	region := directory.Region(s.atlas.Root(), group.Region(lost.RegionNumber())).GetName()
 	if a := s.accounts[lost]; a != nil {
@@ -42,7 +42,7 @@ func (k *Keeper) chooseTarget(ctx context.Context, s *survey, lost group.ID, to 
 	refusal := refusef("no cell that answers, in a region whose quorum does, can take the homes of %v", lost)
 	for _, p := range candidates {
 		if answered[p.Parent] {
-			if refusal = k.checkRoom(ctx, p.ID); refusal == nil {
+			if refusal = k.checkShortage(ctx, p.ID); refusal == nil {
 				return p.ID, nil
 			}
 		}

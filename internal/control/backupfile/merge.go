@@ -174,7 +174,7 @@ func (m *merger) mergePage(old *kestrelv1.BackupPage) error {
 	if old.Next != "" {
 		return nil
 	}
-	if err := m.makeRoom(len(old.Hosts)); err != nil {
+	if err := m.makeSpace(len(old.Hosts)); err != nil {
 		return err
 	}
 	m.page.Hosts = old.Hosts
@@ -190,7 +190,7 @@ func (m *merger) add(record *kestrelv1.BackupRecord) (err error) {
 			return err
 		}
 	}
-	if err := m.makeRoom(record.SizeVT()); err != nil {
+	if err := m.makeSpace(record.SizeVT()); err != nil {
 		return err
 	}
 	m.page.Records = append(m.page.Records, record)
@@ -227,7 +227,7 @@ func (m *merger) changed(old *kestrelv1.BackupRecord, change *patched) (*kestrel
 	return record, err
 }
 
-func (m *merger) makeRoom(bytes int) error {
+func (m *merger) makeSpace(bytes int) error {
 	if len(m.page.Records) == 0 || m.pageBytes+bytes <= mergedPageBytes {
 		return nil
 	}

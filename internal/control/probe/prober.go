@@ -30,7 +30,7 @@ type Prober struct {
 	// Disk answers AskDisks. It is set before the first call of Receive.
 	Disk uint64
 	// Room, if it is set by then, describes the site's disk.
-	Room func() *wire.Echo_Room
+	DiskSpace func() *wire.Echo_Room
 
 	network  transport.Network
 	roster   group.Roster
@@ -71,8 +71,8 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 				echo.Groups = append(echo.Groups, status.Group)
 			}
 		}
-		if p.Room != nil {
-			echo.Room = p.Room()
+		if p.DiskSpace != nil {
+			echo.Room = p.DiskSpace()
 		}
 		if probe.Disk {
 			echo.Disk = p.Disk

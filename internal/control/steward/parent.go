@@ -92,7 +92,7 @@ func (p *parent) pass(ctx context.Context) error {
 		outcome := <-p.probed
 		for i, site := range outcome.sites {
 			p.repairer.scout.record(time.Now(), site, p.Topology().RegionOf(site), outcome.echoes[i] != nil)
-			p.repairer.scout.rooms[site] = outcome.echoes[i].GetRoom()
+			p.repairer.scout.diskSpace[site] = outcome.echoes[i].GetRoom()
 		}
 	}
 
@@ -194,8 +194,8 @@ func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
 	if max(p.wantedCells, v.leastCells()) > len(stats) {
 		return
 	}
-	roomy := slices.DeleteFunc(slices.Sorted(maps.Keys(stats)), func(cell group.ID) bool { return v.leaders[cell].GetShortage() != nil })
-	moves := p.balancer.arrange(roomy, v.leastCells(), expectedSizes(v))
+	withSpace := slices.DeleteFunc(slices.Sorted(maps.Keys(stats)), func(cell group.ID) bool { return v.leaders[cell].GetShortage() != nil })
+	moves := p.balancer.arrange(withSpace, v.leastCells(), expectedSizes(v))
 	if len(moves) == 0 {
 		return
 	}

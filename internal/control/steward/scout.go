@@ -34,8 +34,8 @@ type scout struct {
 	explored, wanted map[string]bool
 	// asked holds when each site was last due.
 	asked map[string]time.Time
-	// rooms holds what each site last said of its disk.
-	rooms map[string]*wire.Echo_Room
+	// diskSpace holds what each site last said of its disk.
+	diskSpace map[string]*wire.Echo_Room
 }
 
 type siteHealth struct {
@@ -49,7 +49,7 @@ type regionHealth struct{ first, last time.Time }
 func newScout() scout {
 	return scout{
 		sites: map[string]siteHealth{}, regions: map[string]regionHealth{}, explored: map[string]bool{}, wanted: map[string]bool{},
-		asked: map[string]time.Time{}, rooms: map[string]*wire.Echo_Room{},
+		asked: map[string]time.Time{}, diskSpace: map[string]*wire.Echo_Room{},
 	}
 }
 
@@ -112,17 +112,17 @@ func (s *scout) answers(now time.Time, site string) bool {
 	return health.answered && now.Sub(health.probed) <= freshFor && !now.Before(health.shunned)
 }
 
-// roomy reports whether a site could take a replica of some size, and the second copy that it may need, and not be
+// hasSpace reports whether a site could take a replica of some size, and the second copy that it may need, and not be
 // short of disk. The reserve already holds a copy of its largest. One that has not said is taken to.
-func (s *scout) roomy(site string, bytes int64) bool {
-	room := s.rooms[site]
-	return room == nil || room.Free-room.Reserve >= bytes+max(bytes-room.Largest, 0)
+func (s *scout) hasSpace(site string, bytes int64) bool {
+	space := s.diskSpace[site]
+	return space == nil || space.Free-space.Reserve >= bytes+max(bytes-space.Largest, 0)
 }
 
 // fits reports whether the replica would fit at all, with a quarter of the reserve left.
 func (s *scout) fits(site string, bytes int64) bool {
-	room := s.rooms[site]
-	return room == nil || room.Free-room.Reserve/4 >= bytes
+	space := s.diskSpace[site]
+	return space == nil || space.Free-space.Reserve/4 >= bytes
 }
 
 // doubts reports whether a site has lately failed to answer.

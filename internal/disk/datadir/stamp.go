@@ -114,7 +114,7 @@ func (s Stamp) On(dir string) bool {
 	return bytes.Equal(present, s.encode())
 }
 
-// Write stamps a directory durably. It needs no room if the directory has that stamp.
+// Write stamps a directory durably. It needs no space if the directory has that stamp.
 func (s Stamp) Write(dir string) error {
 	if !s.On(dir) {
 		if err := renameio.WriteFile(filepath.Join(dir, stampFile), s.encode(), 0o600, renameio.WithTempDir(dir)); err != nil {

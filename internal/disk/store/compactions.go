@@ -70,7 +70,7 @@ func (s *scheduler) takeTurns() {
 	}
 }
 
-// awaitDeletions keeps a third copy of a store off a disk that has room for two: Pebble ends a
+// awaitDeletions keeps a third copy of a store off a disk that has space for two: Pebble ends a
 // compaction before it has deleted the old tables. It reports false if the database is closing.
 func (s *scheduler) awaitDeletions() bool {
 	for start := time.Now(); time.Since(start) < deletionWait; {

@@ -53,21 +53,21 @@ func (fs tableFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (fs tableFS) Link(from, to string) error {
-	return fs.store.whenRoom(func() error { return fs.FS.Link(from, to) })
+	return fs.store.whenSpace(func() error { return fs.FS.Link(from, to) })
 }
 
 func (fs tableFS) MkdirAll(dir string, mode os.FileMode) error {
-	return fs.store.whenRoom(func() error { return fs.FS.MkdirAll(dir, mode) })
+	return fs.store.whenSpace(func() error { return fs.FS.MkdirAll(dir, mode) })
 }
 
-// patientFile waits for room.
+// patientFile waits for space.
 type patientFile struct {
 	vfs.File
 	store *Store
 }
 
 func (f patientFile) Write(data []byte) (written int, err error) {
-	err = f.store.whenRoom(func() error {
+	err = f.store.whenSpace(func() error {
 		n, err := f.File.Write(data[written:])
 		written += n
 		return err
@@ -79,7 +79,7 @@ func (f patientFile) Write(data []byte) (written int, err error) {
 	return written, err
 }
 
-// rewritingFile waits for room to sync a directory, or one of Pebble's small files. The kernel forgets what a
+// rewritingFile waits for space to sync a directory, or one of Pebble's small files. The kernel forgets what a
 // failed sync left unsaved, and would let the next succeed, so that is written again first.
 type rewritingFile struct {
 	vfs.File
@@ -97,7 +97,7 @@ func (f *rewritingFile) SyncData() error { return f.Sync() }
 
 func (f *rewritingFile) Sync() error {
 	var lost []byte
-	err := f.store.whenRoom(func() error {
+	err := f.store.whenSpace(func() error {
 		if len(lost) > 0 {
 			if _, err := f.WriteAt(lost, f.synced); err != nil {
 				return err

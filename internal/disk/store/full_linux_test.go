@@ -87,7 +87,7 @@ func TestAFillingDiskRefusesGrowthUntilDeletesFreeIt(t *testing.T) {
 		return grow() != nil && strings.Contains(string(status), "Disk is short on r0-s0")
 	})
 
-	// Overwrites of more than the whole disk take no room for good.
+	// Overwrites of more than the whole disk take no space for good.
 	for i := range 2 * 96 << 20 / size {
 		_, err := leases[i%len(keys)].Put(t.Context(), value(keys[i%len(keys)], size))
 		require.NoError(t, err, "%v", logOnError{site})
@@ -111,8 +111,8 @@ func TestADiskThatOthersFillStallsTheNodeAndLosesNothing(t *testing.T) {
 	site := cluster.Sites[0]
 	ballast := filepath.Join(site.DataDir, "ballast")
 	require.NoError(t, site.Start())
-	// The disk fills with no room left, and with room for some log but not for a checkpoint. The node is
-	// given room while it runs, and after it has crashed and started again on the full disk.
+	// The disk fills with no space left, and with space for some log but not for a checkpoint. The node is
+	// given space while it runs, and after it has crashed and started again on the full disk.
 	for round, test := range []struct {
 		room  int64
 		crash bool
@@ -222,7 +222,7 @@ func TestAnAbandonedStoreWaitsForNoRoom(t *testing.T) {
 	disk.Abandon()
 }
 
-// fill grows a file until its disk has only so much room.
+// fill grows a file until its disk has only so much space.
 func fill(t *testing.T, path string, room int64) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(t, err)

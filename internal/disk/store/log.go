@@ -94,7 +94,7 @@ func (s *Store) ReadLog(index, term uint64) []*raftpb.Entry {
 }
 
 func (s *Store) truncateLog(checkpoint uint64) {
-	s.check(s.whenRoom(func() error { return s.log.Remove(s.spans.firstNeeded(checkpoint)) }))
+	s.check(s.whenSpace(func() error { return s.log.Remove(s.spans.firstNeeded(checkpoint)) }))
 }
 
 func (s *Store) writeLog(writes []replica.LogWrite) {

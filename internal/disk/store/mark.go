@@ -70,7 +70,7 @@ func mapMark(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	// Writing the file claims its page now. Touching a mapped page that has no room kills the process.
+	// Writing the file claims its page now. Touching a mapped page that has no space kills the process.
 	content := make([]byte, unsafe.Sizeof(markWords{}))
 	if _, err := file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

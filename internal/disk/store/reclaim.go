@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// While the disk has room, a store is compacted for space at most this often.
+	// While the disk has space, a store is compacted for space at most this often.
 	reclaimGap = 20 * time.Second
 	// On a short disk it is compacted as soon as that would free this much, and this part of its data.
 	minReclaimBytes = 1 << 20

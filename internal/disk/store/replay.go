@@ -65,7 +65,7 @@ func (v *survey) visit(segment wal.Segment, encoded []byte) error {
 // openLog finds the last identity and the entries after its checkpoint.
 func (s *Store) openLog() (err error) {
 	found := survey{spans: &s.spans}
-	if s.log, err = wal.Open(s.Dir, s.whenRoom, found.visit); err != nil {
+	if s.log, err = wal.Open(s.Dir, s.whenSpace, found.visit); err != nil {
 		return err
 	}
 	if err = found.checkEnd(s.log); err != nil {

@@ -77,7 +77,7 @@ func NewShared(dir string, memory int64, log *slog.Logger) *Shared {
 	return n
 }
 
-// Stop makes writes that wait for room fail, so that their stores can close.
+// Stop makes writes that wait for space fail, so that their stores can close.
 func (n *Shared) Stop() { n.stop() }
 
 // Close releases the caches. Every store must have been closed.
@@ -144,29 +144,29 @@ func (n *Shared) Rest(duration time.Duration) { n.restUntil.Store(new(time.Now()
 
 func (n *Shared) restLeft() time.Duration { return time.Until(*n.restUntil.Load()) }
 
-// IsFull reports whether a write found no room.
+// IsFull reports whether a write found no space.
 func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
-func lacksRoom(err error) bool {
+func lacksSpace(err error) bool {
 	return IsFull(err) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
 }
 
-// WhenRoom repeats a call for as long as the disk is full or no descriptor is free. Its replica meanwhile
+// WhenSpace repeats a call for as long as the disk is full or no descriptor is free. Its replica meanwhile
 // withdraws from its group, as for any stalled disk, and the node serves its clients through the other voters.
-func (n *Shared) WhenRoom(call func() error) error {
+func (n *Shared) WhenSpace(call func() error) error {
 	err := call()
-	if lacksRoom(err) {
+	if lacksSpace(err) {
 		n.log.Error("a replica waits for room", "error", err)
 	}
-	for lacksRoom(err) && sleep.For(n.ctx, fullRetry) {
+	for lacksSpace(err) && sleep.For(n.ctx, fullRetry) {
 		err = call()
 	}
 	return err
 }
 
-// patiently is WhenRoom for a call with a result.
+// patiently is WhenSpace for a call with a result.
 func patiently[T any](n *Shared, call func() (T, error)) (result T, err error) {
-	err = n.WhenRoom(func() (err error) {
+	err = n.WhenSpace(func() (err error) {
 		result, err = call()
 		return err
 	})

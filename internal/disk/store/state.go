@@ -106,7 +106,7 @@ func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
 	return db, err
 }
 
-// dropGenerations deletes their tables. A deletion of their keys would need a compaction to free them, and so room for a third copy.
+// dropGenerations deletes their tables. A deletion of their keys would need a compaction to free them, and so space for a third copy.
 func (s *Store) dropGenerations(from, before uint64) {
 	start, end := generationKey(from), generationKey(before)
 	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(start, end))

@@ -136,9 +136,9 @@ func (s *Store) check(err error) {
 	s.Failed(classify(err))
 }
 
-// whenRoom waits for room to make a write, unless that no longer matters.
-func (s *Store) whenRoom(write func() error) error {
-	return s.Shared.WhenRoom(func() error {
+// whenSpace waits for space to make a write, unless that no longer matters.
+func (s *Store) whenSpace(write func() error) error {
+	return s.Shared.WhenSpace(func() error {
 		if err := write(); !IsFull(err) || !s.abandoned.Load() {
 			return err
 		}
@@ -170,7 +170,7 @@ func (s *Store) Append(write replica.LogWrite, done func()) {
 // Save queues a change to the state.
 func (s *Store) Save(write replica.StateWrite, done func()) { s.saves.push(write, done) }
 
-// Abandon closes the store without waiting for room, and leaves files that are good only for deleting.
+// Abandon closes the store without waiting for space, and leaves files that are good only for deleting.
 func (s *Store) Abandon() {
 	s.abandoned.Store(true)
 	_ = s.Close() // Writes that were dropped may well make it fail.

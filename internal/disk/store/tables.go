@@ -45,8 +45,8 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		var paths []string
 		for len(paths) == 0 || len(changes) > 0 {
 			path, rest := filepath.Join(s.Dir, fmt.Sprintf("incoming-%d.sst", len(paths))), changes
-			// Nothing of a table is known to be saved if its sync finds no room, so all of it is written again.
-			s.check(s.whenRoom(func() (err error) {
+			// Nothing of a table is known to be saved if its sync finds no space, so all of it is written again.
+			s.check(s.whenSpace(func() (err error) {
 				changes, err = s.writeTable(path, write, rest, len(paths) == 0)
 				return err
 			}))
@@ -79,7 +79,7 @@ func (s *Store) writeTable(path string, write replica.StateWrite, changes []repl
 // but not for adopted tables. The replica in turn holds back its writers.
 func (s *Store) awaitCompaction() {
 	if s.Shared.short() {
-		// Overwrites must not use up the room that it takes to compact them away.
+		// Overwrites must not use up the space that it takes to compact them away.
 		s.usage.reclaiming.Lock()
 		s.reclaim()
 	}

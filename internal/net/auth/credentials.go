@@ -39,7 +39,7 @@ func Proved(handshake credentials.AuthInfo) Identity {
 }
 
 // InCrowd is what a node shares its connections by. Only sessions hold connections.
-func (id Identity) InCrowd() (name string, mayHold bool) { return id.String(), id.Controls() }
+func (id Identity) InCrowd() (name string, mayPin bool) { return id.String(), id.Controls() }
 
 func (c identifying) Clone() credentials.TransportCredentials {
 	return identifying{c.TransportCredentials.Clone(), c.identify}

@@ -16,8 +16,8 @@ const (
 // allowCopies lets a connection on a lossy path send copies until its next look. With the small socket buffers of an untuned
 // system they could crowd out renewals, and the peer's are taken to be like this node's.
 func (s *stream) allowCopies() {
-	carriesWrites := s.link.lane == LaneLog || s.link.lane == LaneRequest
-	if !carriesWrites || s.loss.found < copyAfterLooks || !hasLargeBuffers() {
+	hasWrites := s.link.lane == LaneLog || s.link.lane == LaneRequest
+	if !hasWrites || s.loss.found < copyAfterLooks || !hasLargeBuffers() {
 		return
 	}
 	if busy := s.link.transport.options.Busy; busy == nil || !busy() {

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// maxHeldDatagrams is how many datagrams wait for a key. A newer one pushes out the oldest.
-const maxHeldDatagrams = 16
+// maxWaitingDatagrams is how many datagrams wait for a key. A newer one pushes out the oldest.
+const maxWaitingDatagrams = 16
 
 var packetPool = sync.Pool{New: func() any { return new([maxPacket]byte) }}
 
@@ -29,7 +29,7 @@ func (t *Transport) sendDatagram(p *peer, m message) bool {
 		}
 		return l.emit(m)
 	}
-	if len(l.waiting) == maxHeldDatagrams {
+	if len(l.waiting) == maxWaitingDatagrams {
 		l.release(l.waiting[:1])
 		l.waiting = slices.Delete(l.waiting, 0, 1)
 	}

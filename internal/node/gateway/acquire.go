@@ -49,7 +49,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
 		if err = failure.OfResult(result, err, request.Key); err == nil {
-			err = checkRoomForValue(who.share, result.Grant.GetValue())
+			err = checkMemoryForValue(who.share, result.Grant.GetValue())
 		} else if request.Renewal == 0 && created == nil && result.GetCode() == wire.Code_CANCELLED && result.AskAgain {
 			err = errUndated
 		}

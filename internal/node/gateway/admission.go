@@ -23,20 +23,20 @@ const (
 	handoffCost = 8 << 10
 	// A stream may have freeBytes in progress for each cell outside the node's pool, so that a
 	// greedy program with the same identity costs a modest one nothing. Operations that give leases
-	// up, as far as half of maxFreeBytes, and refusals need no room in the pool either. All these are charged to the stream's connection.
+	// up, as far as half of maxFreeBytes, and refusals need no memory in the pool either. All these are charged to the stream's connection.
 	// Past its share, or maxFreeBytes, the stream is not read.
 	freeBytes    = 2*valueCost + 16<<10
 	maxFreeBytes = 4 << 20
-	// Streams wait for room in the pool, and look every roomPoll for what other identities have freed.
+	// Streams wait for memory in the pool, and look every memoryPoll for what other identities have freed.
 	// Once their cell has saved nothing for stallAfter they are refused, and go on with their other cells.
 	stallAfter = 3 * time.Second
-	roomPoll   = 20 * time.Millisecond
+	memoryPoll = 20 * time.Millisecond
 )
 
-const noRoom = "this node has too many operations in progress"
+const noMemory = "this node has too many operations in progress"
 
-// room is the node's memory for operations in progress. Each identity has a fair share for each cell.
-type room struct {
+// writeMemory is the node's memory for operations in progress. Each identity has a fair share for each cell.
+type writeMemory struct {
 	*budget.Pool
 	// maxCredit is the most that a client is invited to use.
 	maxCredit int
@@ -45,14 +45,14 @@ type room struct {
 	shares map[string]*writeShare
 }
 
-func newRoom(bytes int64) *room {
-	return &room{Pool: budget.NewPool(bytes), maxCredit: int(bytes / 2), shares: map[string]*writeShare{}}
+func newWriteMemory(bytes int64) *writeMemory {
+	return &writeMemory{Pool: budget.NewPool(bytes), maxCredit: int(bytes / 2), shares: map[string]*writeShare{}}
 }
 
-// writeShare is where one identity's streams take turns at its room for one cell.
+// writeShare is where one identity's streams take turns at its memory for one cell.
 type writeShare struct {
 	owner string
-	// streams is guarded by the room's lock.
+	// streams is guarded by the writeMemory's lock.
 	streams int
 	// turn is held by the stream that is first in line, and waiting counts the line.
 	turn    chan struct{}
@@ -64,7 +64,7 @@ type writeShare struct {
 
 func ownerName(who caller, cell group.ID) string { return cell.String() + " " + who.name }
 
-func (r *room) join(owner string) *writeShare {
+func (r *writeMemory) join(owner string) *writeShare {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.shares[owner]
@@ -76,7 +76,7 @@ func (r *room) join(owner string) *writeShare {
 	return s
 }
 
-func (r *room) leave(s *writeShare) {
+func (r *writeMemory) leave(s *writeShare) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.streams--; s.streams == 0 {
@@ -84,8 +84,8 @@ func (r *room) leave(s *writeShare) {
 	}
 }
 
-// await takes room in its turn. It reports false if the cell has stalled, or ctx has ended.
-func (r *room) await(ctx context.Context, s *writeShare, bytes int) bool {
+// await takes memory in its turn. It reports false if the cell has stalled, or ctx has ended.
+func (r *writeMemory) await(ctx context.Context, s *writeShare, bytes int) bool {
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
 	select {
@@ -103,7 +103,7 @@ func (r *room) await(ctx context.Context, s *writeShare, bytes int) bool {
 		}
 		select {
 		case <-s.freed:
-		case <-time.After(roomPoll):
+		case <-time.After(memoryPoll):
 		case <-ctx.Done():
 			return false
 		}
@@ -122,19 +122,19 @@ type charge struct {
 	account *account
 	// extra is a value that is larger than was allowed for. It is charged to the connection.
 	bytes, extra int
-	// pooled says that the bytes are the pool's, and refused that the operation found no room.
+	// pooled says that the bytes are the pool's, and refused that the operation found no memory.
 	pooled, refused bool
 }
 
 func (c charge) refusal() string {
 	if c.refused {
-		return noRoom
+		return noMemory
 	}
 	return ""
 }
 
 // cost returns what an operation is charged, the cell that it is likely for, and whether it may be
-// refused for lack of room.
+// refused for lack of memory.
 func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, sheddable bool) {
 	bytes, key, sheddable := limits.OperationWeight+op.SizeVT(), "", true
 	switch request := op.Kind.(type) {
@@ -156,9 +156,9 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 	return bytes, cell, sheddable
 }
 
-// checkRoomForValue keeps a granted value that is larger than was allowed for from a connection that
+// checkMemoryForValue keeps a granted value that is larger than was allowed for from a connection that
 // has its share. The grant stands until it is cancelled.
-func checkRoomForValue(share *inflow.Share, value []byte) error {
+func checkMemoryForValue(share *inflow.Share, value []byte) error {
 	if extra := len(value) - valueCost; extra > 0 {
 		if !share.Take(extra) {
 			return failure.New(kestrelv1.Failure_UNKNOWN, "the connection has too many large values waiting to be sent; cancel the request and make a new one")
@@ -168,8 +168,8 @@ func checkRoomForValue(share *inflow.Share, value []byte) error {
 	return nil
 }
 
-// admitCall charges for a unary call, which is refused at once if there is no room. Calls have a
-// share apart from their identity's streams, which would take all room as it came free. A get is
+// admitCall charges for a unary call, which is refused at once if there is no memory. Calls have a
+// share apart from their identity's streams, which would take all memory as it came free. A get is
 // charged as a read instead.
 func (g *Server) admitCall(who caller, op *kestrelv1.Operation) (held charge, release func()) {
 	bytes, cell, sheddable := g.cost(op)
@@ -177,34 +177,34 @@ func (g *Server) admitCall(who caller, op *kestrelv1.Operation) (held charge, re
 		return charge{}, func() {}
 	}
 	owner := "calls " + ownerName(who, cell)
-	if !g.room.Take(owner, int64(bytes)) {
+	if !g.memory.Take(owner, int64(bytes)) {
 		return charge{refused: true}, func() {}
 	}
-	return charge{}, func() { g.room.Give(owner, int64(bytes)) }
+	return charge{}, func() { g.memory.Give(owner, int64(bytes)) }
 }
 
-// reserve charges for a stream's operation. Before it waits for room, which slows the client down, it calls flush.
+// reserve charges for a stream's operation. Before it waits for memory, which slows the client down, it calls flush.
 func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operation, flush func()) (charge, error) {
 	if ctx.Err() != nil {
 		return charge{}, ctx.Err()
 	}
 	bytes, cell, sheddable := p.server.cost(op)
-	room, a := p.server.room, p.accounts[cell]
+	memory, a := p.server.memory, p.accounts[cell]
 	if a == nil {
-		a = &account{writeShare: room.join(ownerName(who, cell))}
+		a = &account{writeShare: memory.join(ownerName(who, cell))}
 		p.accounts[cell] = a
 	}
 	c := charge{account: a, bytes: bytes}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// Releases, handoffs and cancels that wait for a dead cell must leave the stream room for its other cells.
+	// Releases, handoffs and cancels that wait for a dead cell must leave the stream memory for its other cells.
 	sheddable = sheddable || cell != 0 && p.free >= maxFreeBytes/2
 	free := sheddable && a.spent+bytes <= freeBytes && p.takeFree(bytes)
 	if sheddable && !free {
-		if c.pooled = a.waiting.Load() == 0 && room.Take(a.owner, int64(bytes)); !c.pooled {
+		if c.pooled = a.waiting.Load() == 0 && memory.Take(a.owner, int64(bytes)); !c.pooled {
 			p.mu.Unlock()
 			flush()
-			c.pooled = room.await(ctx, a.writeShare, bytes)
+			c.pooled = memory.await(ctx, a.writeShare, bytes)
 			p.mu.Lock()
 		}
 		if !c.pooled {
@@ -247,7 +247,7 @@ func (p *pipeline) settle(results []chargedResult) {
 		a := result.account
 		a.spent, p.unfinished = a.spent-result.bytes, p.unfinished-1
 		if result.pooled {
-			p.server.room.Give(a.owner, int64(result.bytes))
+			p.server.memory.Give(a.owner, int64(result.bytes))
 			a.freed.Notify()
 		} else {
 			p.free -= result.bytes

@@ -13,7 +13,7 @@ import (
 
 const testRoom, testCost = 12 << 20, 1 << 20
 
-func fill(r *room, owner string) {
+func fill(r *writeMemory, owner string) {
 	for r.Take(owner, testCost) {
 		continue
 	}
@@ -21,8 +21,8 @@ func fill(r *room, owner string) {
 
 func TestStreamsOfOneIdentityTakeTurnsAtAFullShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRoom(testRoom)
-		p := &pipeline{server: &Server{room: r}}
+		r := newWriteMemory(testRoom)
+		p := &pipeline{server: &Server{memory: r}}
 		share := r.join("greedy")
 		fill(r, share.owner)
 		var served [3]int
@@ -46,7 +46,7 @@ func TestStreamsOfOneIdentityTakeTurnsAtAFullShare(t *testing.T) {
 
 func TestAStalledCellIsRefusedAtOnceAndLeavesRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRoom(testRoom)
+		r := newWriteMemory(testRoom)
 		dead, healthy := r.join("dead"), r.join("healthy")
 		fill(r, dead.owner)
 		require.False(t, r.await(t.Context(), dead, testCost))

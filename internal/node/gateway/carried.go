@@ -49,11 +49,11 @@ func (s *session) credible(cursors []*kestrelv1.Cursor) (taken []*kestrelv1.Curs
 		}
 	}
 	unknown := 0
-	s.bygone = bygone{answersLeft: bygoneFor}
+	s.formerCluster = formerCluster{answersLeft: formerClusterAnswers}
 	for _, cursor := range cursors {
 		cell, own := s.incarnation.cell(cursor.Cell)
 		if !own {
-			s.bygone.ended = append(s.bygone.ended, &kestrelv1.Confirmation{Cell: cursor.Cell, Attachment: cursor.Attachment, Ended: true})
+			s.formerCluster.ended = append(s.formerCluster.ended, &kestrelv1.Confirmation{Cell: cursor.Cell, Attachment: cursor.Attachment, Ended: true})
 			continue
 		}
 		if !s.server.knows(cell) {
@@ -68,7 +68,7 @@ func (s *session) credible(cursors []*kestrelv1.Cursor) (taken []*kestrelv1.Curs
 
 // verifyCarried renews with the cells that have become known, and counts those that have yet to answer.
 func (s *session) verifyCarried() {
-	unverified := len(s.bygone.ended)
+	unverified := len(s.formerCluster.ended)
 	for _, l := range s.links {
 		if l.carried = l.carried && l.attached() && l.sequence == 0; l.carried {
 			s.follow(l, l.claimed)

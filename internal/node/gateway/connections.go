@@ -16,14 +16,14 @@ const clientPlaces, guestPlaces = 2, 1
 var errNoConnections = failure.New(kestrelv1.Failure_REFUSED,
 	"sessions have this identity's share of the node's connections; let them share clients, or give the node more memory or descriptors")
 
-// connections keeps a session's connections from being closed for lack of room.
+// connections keeps a session's connections from being closed for lack of seats.
 type connections struct {
-	served, renewed inflow.Hold
+	served, renewed inflow.Pin
 	// parting says that the session has left, and no lease depends on this node.
 	parting atomic.Bool
 }
 
-// open reports whether there is room for the session's client. One that may have leases to lose gets the room that is kept from others.
+// open reports whether there is a seat for the session's client. One that may have leases to lose gets the seats that are kept from others.
 func (c *connections) open(who caller, urgent bool, request *kestrelv1.OpenSessionRequest) bool {
 	if c.parting.Store(request.Guest && request.Parting); c.parting.Load() {
 		c.release()
@@ -39,7 +39,7 @@ func (c *connections) open(who caller, urgent bool, request *kestrelv1.OpenSessi
 	return c.served.Move(who.remote, places, need)
 }
 
-// follow notes where the events go. As in renew, only a client that uses more than its places can find no room, and it is served without a hold.
+// follow notes where the events go. As in renew, only a client that uses more than its places can find no seat, and it is served without a pin.
 func (c *connections) follow(who caller) { c.served.Move(who.remote, clientPlaces, inflow.Urgent) }
 
 func (c *connections) renew(who caller) {

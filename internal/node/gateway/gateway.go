@@ -94,7 +94,7 @@ type Server struct {
 	// busy counts the operations and renewal streams that a stopping node waits for.
 	busy   atomic.Int64
 	scouts scouts
-	room   *room
+	memory *writeMemory
 	// seats shares maxSessions among identities.
 	seats *budget.Pool
 	// presented shares maxPresented, and pursuits maxPursuits.
@@ -116,7 +116,7 @@ func New(config Config) *Server {
 		changed:   sleep.NewSignal(),
 		sessions:  map[uint64]*session{},
 	}
-	g.room = newRoom(budget.Bytes(budget.ClientWrites))
+	g.memory = newWriteMemory(budget.Bytes(budget.ClientWrites))
 	g.leaving, g.leave = context.WithCancel(context.Background())
 	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
 	g.reads = g.newReads()

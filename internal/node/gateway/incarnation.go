@@ -13,8 +13,8 @@ import (
 const (
 	// incarnationPoll is how often a call looks whether a new node has learnt its cluster's incarnation.
 	incarnationPoll = 10 * time.Millisecond
-	// bygoneFor is how many answers to renewals a session keeps the cursors of another cluster for.
-	bygoneFor = 50
+	// formerClusterAnswers is how many answers to renewals a session keeps the cursors of another cluster for.
+	formerClusterAnswers = 50
 )
 
 // incarnation tells a cluster from one that it has replaced. Cells and log indexes start again in the
@@ -46,14 +46,14 @@ func (i incarnation) cell(public uint64) (cell group.ID, own bool) {
 	return group.ID(i.public(group.ID(public))), i == 0 || incarnation(public>>incarnationShift) == i
 }
 
-// bygone is a session's attachments in a cluster that is no more.
-type bygone struct {
+// formerCluster is a session's attachments in a cluster that is no more.
+type formerCluster struct {
 	ended       []*kestrelv1.Confirmation
 	answersLeft int
 }
 
 // tell returns what a renewal's answer says of them, which is nothing if it has only the news.
-func (b *bygone) tell(everything bool) (ended []*kestrelv1.Confirmation) {
+func (b *formerCluster) tell(everything bool) (ended []*kestrelv1.Confirmation) {
 	if everything {
 		ended = b.ended
 	}

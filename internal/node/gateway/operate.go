@@ -54,7 +54,7 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 	go func() {
 		err := endOfInput(g.receive(stream, p))
 		for _, a := range p.accounts {
-			g.room.leave(a.writeShare)
+			g.memory.leave(a.writeShare)
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()

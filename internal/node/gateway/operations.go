@@ -84,7 +84,7 @@ func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, 
 	case *kestrelv1.Operation_Get:
 		t.kind = "get"
 		if held.refused {
-			err = failure.New(kestrelv1.Failure_REFUSED, noRoom)
+			err = failure.New(kestrelv1.Failure_REFUSED, noMemory)
 		} else {
 			err = g.get(who, request.Get.GetKey(), deadline, finish)
 		}

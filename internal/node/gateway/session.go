@@ -54,8 +54,8 @@ type session struct {
 	links     map[group.ID]*link
 	moves     map[string]*move
 	// presented is how many of them the client named, until all are over.
-	presented int
-	bygone    bygone
+	presented     int
+	formerCluster formerCluster
 	// news has the links of which the client has yet to be told.
 	news []*link
 	// onBeat says that the last two renewals came about a period apart.

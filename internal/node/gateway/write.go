@@ -72,7 +72,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 
 func (w *write) done(_ group.ID, result *wire.Result, err error) {
 	w.result.Versions = result.GetVersions()
-	w.result.Credit = uint32(min(w.routed.Credit, w.server.room.maxCredit))
+	w.result.Credit = uint32(min(w.routed.Credit, w.server.memory.maxCredit))
 	if beat := w.routed.Beat; beat.Period > 0 {
 		now := time.Now()
 		w.result.BeatPeriodUs, w.result.BeatInUs = uint32(beat.Period.Microseconds()), uint32(beat.Next(now).Sub(now).Microseconds())

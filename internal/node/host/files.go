@@ -54,8 +54,8 @@ func (h *Host) rename(id group.ID, path string) error {
 	return durable.Sync(filepath.Dir(path))
 }
 
-func (h *Host) renameWhenRoom(id group.ID, path string) error {
-	return h.room.disk.WhenRoom(func() error { return h.rename(id, path) })
+func (h *Host) renameWhenSpace(id group.ID, path string) error {
+	return h.resources.disk.WhenSpace(func() error { return h.rename(id, path) })
 }
 
 // damagedCopy is where a replica's files lie that were set aside after so many others.
@@ -89,5 +89,5 @@ func (h *Host) pruneDamaged(id group.ID) (err error) {
 
 func (h *Host) discard(id group.ID) error {
 	doomed := h.replicaDir(id) + discardSuffix
-	return errors.Join(os.RemoveAll(doomed), h.renameWhenRoom(id, doomed), os.RemoveAll(doomed))
+	return errors.Join(os.RemoveAll(doomed), h.renameWhenSpace(id, doomed), os.RemoveAll(doomed))
 }

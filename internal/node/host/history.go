@@ -36,7 +36,7 @@ type history struct {
 
 func newHistory(h *Host) *history {
 	kept := archive.New(filepath.Join(h.DataDir, historyDir), h.HistoryBytes, h.Logger)
-	h.room.disk.Lend(kept.Fit)
+	h.resources.disk.Lend(kept.Fit)
 	promauto.With(h.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kestrel_history_bytes", Help: "What the past changes that this node keeps for feeds take of history_size.",
 	}, func() float64 { return float64(kept.Used()) })
@@ -81,7 +81,7 @@ func (y *history) receive(from string, payload []byte) {
 // answer returns nil if the site is busy, as it is while a failover needs the machine.
 func (y *history) answer(request *wire.HistoryRequest) *wire.Answer {
 	h := y.host
-	if h.now() < time.Duration(h.room.hushedUntil.Load()) {
+	if h.now() < time.Duration(h.resources.hushedUntil.Load()) {
 		return nil
 	}
 	if saved := y.readDisk(request); saved != nil {
@@ -108,19 +108,19 @@ func (y *history) answer(request *wire.HistoryRequest) *wire.Answer {
 func (y *history) readDisk(request *wire.HistoryRequest) (answer *wire.Answer) {
 	query := &wire.WatchQuery{Prefix: request.Query.Prefix, After: request.Query.After, Whole: request.Query.Whole}
 	home, _, _ := strings.Cut(query.Prefix, "/")
-	room := int(request.MaxBytes)
+	bytesLeft := int(request.MaxBytes)
 	for range maxBlocksRead {
 		block, found := y.archive.Next(group.ID(request.Cell), home, query.After)
 		if !found {
 			break
 		}
-		page, err := lease.ReadBlock(block, query, room)
+		page, err := lease.ReadBlock(block, query, bytesLeft)
 		if err != nil {
 			y.host.Logger.Warn("cannot read past changes", "home", home, "error", err)
 			break
 		}
-		room -= page.SizeVT()
-		full := page.More || room <= 0
+		bytesLeft -= page.SizeVT()
+		full := page.More || bytesLeft <= 0
 		if answer == nil {
 			answer = &wire.Answer{NeedsBytes: page.NeedsBytes}
 		}

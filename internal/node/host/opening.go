@@ -28,12 +28,12 @@ func (r *runner) open() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := h.room.disk.WhenRoom(h.declareFormat); err != nil {
+	if err := h.resources.disk.WhenSpace(h.declareFormat); err != nil {
 		return nil, err
 	}
 	disk, err := store.Open(store.Config{
 		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), DurableMark: h.DurableMarkDir != "", Logger: r.log, Finished: r.do, Failed: r.fail,
-		Shared: h.room.disk, SavePast: r.savePast, ReplayBytes: h.room.replayBytes, PostscriptAfter: postscriptAfter,
+		Shared: h.resources.disk, SavePast: r.savePast, ReplayBytes: h.resources.replayBytes, PostscriptAfter: postscriptAfter,
 	})
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (r *runner) open() (*store.Store, error) {
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone, Barred: r.barred, Committed: r.committed,
 		WallTime: func() int64 { return time.Now().UnixMilli() },
 		TTL:      func() time.Duration { return h.Topology().Settings.SessionTTL() },
-		Allow:    r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
+		Allow:    r.tenant.allow, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: h.exposures, Drained: h.Drained, FleetFormat: h.Format,
 	}
 	if r.id.IsCell() {
@@ -82,7 +82,7 @@ func (r *runner) committed() (term, index uint64) {
 func (r *runner) close(disk *store.Store) error {
 	unconfirmed := r.stamp.Unconfirmed
 	if r.discard && !unconfirmed {
-		if err := r.host.room.disk.WhenRoom(func() error { return r.host.writeTombstone(r.id, r.tombstone) }); err != nil {
+		if err := r.host.resources.disk.WhenSpace(func() error { return r.host.writeTombstone(r.id, r.tombstone) }); err != nil {
 			return err
 		}
 		disk.Abandon()

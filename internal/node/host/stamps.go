@@ -50,7 +50,7 @@ func (d stampedDisk) Foreign() bool { return d.host.foreignDisk.Load() }
 func (d stampedDisk) SetForeign() { d.host.foreignDisk.Store(true) }
 
 func (r *runner) writeStamp() error {
-	return r.host.room.disk.WhenRoom(func() error { return r.stamp.Write(r.host.replicaDir(r.id)) })
+	return r.host.resources.disk.WhenSpace(func() error { return r.stamp.Write(r.host.replicaDir(r.id)) })
 }
 
 func (r *runner) reportConfirmed() {
@@ -73,7 +73,7 @@ func (h *Host) leastVoters(id group.ID) int {
 func (r *runner) setAsideUnconfirmed() error {
 	h := r.host
 	var aside string
-	err := h.room.disk.WhenRoom(func() (err error) {
+	err := h.resources.disk.WhenSpace(func() (err error) {
 		aside, err = os.MkdirTemp(h.DataDir, r.id.String()+"-*"+unconfirmedSuffix)
 		return err
 	})
@@ -81,5 +81,5 @@ func (r *runner) setAsideUnconfirmed() error {
 		return err
 	}
 	r.log.Warn("nothing shows that the replica's files are this cluster's; it will catch up from its group instead", "kept_in", aside)
-	return errors.Join(os.Remove(aside), h.removeTombstones(r.id, ""), h.renameWhenRoom(r.id, aside))
+	return errors.Join(os.Remove(aside), h.removeTombstones(r.id, ""), h.renameWhenSpace(r.id, aside))
 }

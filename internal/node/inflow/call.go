@@ -19,12 +19,12 @@ const (
 	headerBytes = 96
 )
 
-const noRoom = "this client has as many calls and large requests in progress as its share of the node's memory allows"
+const noMemory = "this client has as many calls and large requests in progress as its share of the node's memory allows"
 
 var (
-	errFull = kestrelv1.Failure_REFUSED.Status(noRoom).Err()
+	errFull = kestrelv1.Failure_REFUSED.Status(noMemory).Err()
 	// errStreamFull has no reason REFUSED, which a client could take to hold for the stream's earlier messages.
-	errStreamFull = status.Error(codes.ResourceExhausted, noRoom)
+	errStreamFull = status.Error(codes.ResourceExhausted, noMemory)
 	errGone       = status.Error(codes.Canceled, "the call has ended")
 )
 
@@ -103,7 +103,7 @@ func (c *call) finish() {
 	c.running, c.interrupt = false, nil
 	c.linger()
 	c.settle()
-	c.meter.makeRoom(c.Share)
+	c.meter.enforceLimits(c.Share)
 }
 
 // close notes that the connection has forgotten the call.
@@ -136,7 +136,7 @@ func (c *call) arrive(bytes, memory int64) bool {
 	}
 	c.unread, c.buffered = c.unread+bytes, c.buffered+memory
 	c.add(c.class, memory)
-	c.meter.makeRoom(c.Share)
+	c.meter.enforceLimits(c.Share)
 	return true
 }
 

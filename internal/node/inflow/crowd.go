@@ -14,9 +14,9 @@ const (
 	lobbyPart = 16
 	// Only as many of them may have sent more than briefBytes. TLS would keep 256 KiB of each one's handshake.
 	briefBytes = 48 << 10
-	// standTime is how long a connection that stands has to get a hold, before another may have its place.
+	// standTime is how long a connection that stands has to get a pin, before another may have its place.
 	standTime = 250 * time.Millisecond
-	// Up to standingPart of the seats go to such connections, if those in them can never be held.
+	// Up to standingPart of the seats go to such connections, if those in them can never be pinned.
 	standingPart = 4
 	// A stranger waits up to turnTime for a place in a lobby that others are leaving.
 	turnTime = 300 * time.Millisecond
@@ -30,8 +30,8 @@ var errWordy = errors.New("too many strangers are sending long handshakes")
 // Once it has proved its identity it takes the seat of a connection of the identity that has most.
 // Among equals only an idle connection makes way, so that leaked ones lock nobody out.
 //
-// A connection under a [Hold] never makes way, and does not count against its identity there. One that finds
-// no seat and may yet be held stands in half of the lobby, or else in the seat of one that never may. With a hold it takes the seat of any that has none.
+// A connection under a [Pin] never makes way, and does not count against its identity there. One that finds
+// no seat and may yet be pinned stands in half of the lobby, or else in the seat of one that never may. With a pin it takes the seat of any that has none.
 type Crowd struct {
 	limit     int
 	idleAfter time.Duration
@@ -44,10 +44,10 @@ type Crowd struct {
 	count, wordy int
 	// standing has the members with an identity and no seat.
 	standing map[*member]struct{}
-	// held is what each identity's holds take.
-	held    map[string]load
-	allHeld load
-	dropped atomic.Int64
+	// pinned is what each identity's pins take.
+	pinned    map[string]load
+	allPinned load
+	dropped   atomic.Int64
 	// namedAt is when a stranger last said whose it is, and turn is closed at the next.
 	namedAt time.Time
 	turn    chan struct{}
@@ -57,11 +57,11 @@ type Crowd struct {
 func NewCrowd(limit int, idleAfter time.Duration) *Crowd {
 	return &Crowd{
 		limit: limit, idleAfter: idleAfter, began: time.Now(), turn: make(chan struct{}),
-		members: map[string]map[*member]struct{}{}, standing: map[*member]struct{}{}, held: map[string]load{},
+		members: map[string]map[*member]struct{}{}, standing: map[*member]struct{}{}, pinned: map[string]load{},
 	}
 }
 
-// Dropped counts the connections that were closed for lack of room.
+// Dropped counts the connections that were closed for lack of seats.
 func (c *Crowd) Dropped() int64 { return c.dropped.Load() }
 
 // Listener makes a listener's connections part of the crowd.
@@ -119,7 +119,7 @@ func (c *Crowd) admit(newcomer *member) *member {
 }
 
 // name gives a stranger its identity, and returns the connection that must go, if any.
-func (c *Crowd) name(newcomer *member, identity string, mayHold bool) *member {
+func (c *Crowd) name(newcomer *member, identity string, mayPin bool) *member {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.remove(newcomer) {
@@ -127,15 +127,15 @@ func (c *Crowd) name(newcomer *member, identity string, mayHold bool) *member {
 	}
 	close(c.turn)
 	c.namedAt, c.turn = time.Now(), make(chan struct{})
-	newcomer.identity, newcomer.mayHold, newcomer.namedAt = identity, mayHold, c.namedAt
+	newcomer.identity, newcomer.mayPin, newcomer.namedAt = identity, mayPin, c.namedAt
 	if c.add(newcomer); c.seated() <= c.seats() {
 		return nil
 	}
 	_, own := c.idlest(identity)
-	// One that may be held has its time for that.
-	loser, most := c.yielder(func(m *member) bool { return mayHold || !m.mayHold || time.Since(m.namedAt) >= standTime })
+	// One that may be pinned has its time for that.
+	loser, most := c.yielder(func(m *member) bool { return mayPin || !m.mayPin || time.Since(m.namedAt) >= standTime })
 	if loser == nil || most <= own && !c.idle(loser) {
-		if loser = newcomer; mayHold {
+		if loser = newcomer; mayPin {
 			loser = c.stand(newcomer)
 		}
 	}
@@ -148,10 +148,10 @@ func (c *Crowd) name(newcomer *member, identity string, mayHold bool) *member {
 func (c *Crowd) seats() int { return c.limit - c.limit/lobbyPart }
 
 func (c *Crowd) seated() int {
-	return c.count - len(c.members[""]) - min(len(c.standing), c.standingRoom())
+	return c.count - len(c.members[""]) - min(len(c.standing), c.mostStanding())
 }
 
-func (c *Crowd) standingRoom() int { return c.limit / lobbyPart / 2 }
+func (c *Crowd) mostStanding() int { return c.limit / lobbyPart / 2 }
 
 // yielder is the idlest connection of the identities that have most that could make way, among those that may be asked to.
 func (c *Crowd) yielder(asked func(*member) bool) (yielder *member, most int) {
@@ -164,9 +164,9 @@ func (c *Crowd) yielder(asked func(*member) bool) (yielder *member, most int) {
 	return yielder, most
 }
 
-// stand lets a newcomer wait for a hold, and returns the connection that must go, if any.
+// stand lets a newcomer wait for a pin, and returns the connection that must go, if any.
 func (c *Crowd) stand(newcomer *member) (loser *member) {
-	if c.standing[newcomer] = struct{}{}; len(c.standing) <= c.standingRoom() {
+	if c.standing[newcomer] = struct{}{}; len(c.standing) <= c.mostStanding() {
 		return nil
 	}
 	loser = newcomer
@@ -176,7 +176,7 @@ func (c *Crowd) stand(newcomer *member) (loser *member) {
 		}
 	}
 	if len(c.standing) <= c.seats()/standingPart && !c.idle(loser) {
-		sitter, _ := c.yielder(func(m *member) bool { return !m.mayHold })
+		sitter, _ := c.yielder(func(m *member) bool { return !m.mayPin })
 		loser = cmp.Or(sitter, loser)
 	}
 	return loser
@@ -195,10 +195,10 @@ func (c *Crowd) indulge(m *member) bool {
 	return true
 }
 
-// idlest counts the connections of an identity that neither stand nor are held, and returns the idlest of them.
+// idlest counts the connections of an identity that neither stand nor are pinned, and returns the idlest of them.
 func (c *Crowd) idlest(identity string) (idlest *member, count int) {
 	for m := range c.members[identity] {
-		if _, standing := c.standing[m]; standing || m.holds != (holds{}) {
+		if _, standing := c.standing[m]; standing || m.pins != (pins{}) {
 			continue
 		}
 		if count++; idlest == nil || m.usedAt.Load() < idlest.usedAt.Load() {
@@ -228,7 +228,7 @@ func (c *Crowd) remove(m *member) (present bool) {
 	if _, present = its[m]; present {
 		c.count--
 		delete(c.standing, m)
-		c.charge(m.identity, load{}.minus(m.holds.load()))
+		c.charge(m.identity, load{}.minus(m.pins.load()))
 		if m.wordy {
 			m.wordy, c.wordy = false, c.wordy-1
 		}
@@ -256,10 +256,10 @@ type member struct {
 	read int
 	// These are guarded by the crowd's lock.
 	identity string
-	mayHold  bool
+	mayPin   bool
 	namedAt  time.Time
 	wordy    bool
-	holds    holds
+	pins     pins
 }
 
 // memberAddr is how a member is found under the layers that wrap it.
@@ -270,13 +270,13 @@ type memberAddr struct {
 
 func (m *member) RemoteAddr() net.Addr { return memberAddr{m.Conn.RemoteAddr(), m} }
 
-// Identify tells a connection's crowd, if it has one, whose it is and whether that may get a [Hold]. It asks only
+// Identify tells a connection's crowd, if it has one, whose it is and whether that may get a [Pin]. It asks only
 // once, and may close the connection. The handshake must be complete: until then a certificate proves nothing.
-func Identify(conn net.Conn, identity func() (name string, mayHold bool)) {
+func Identify(conn net.Conn, identity func() (name string, mayPin bool)) {
 	if addr, crowded := conn.RemoteAddr().(memberAddr); crowded && !addr.member.named.Swap(true) {
 		crowd := addr.member.crowd
-		name, mayHold := identity()
-		crowd.drop(crowd.name(addr.member, name, mayHold))
+		name, mayPin := identity()
+		crowd.drop(crowd.name(addr.member, name, mayPin))
 	}
 }
 

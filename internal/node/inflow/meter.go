@@ -32,8 +32,8 @@ const (
 	growth = 2
 	// leastCallingBytes is the lowest limit on open calls.
 	leastCallingBytes = 42 << 20
-	// roomPoll is how often a stream that waits looks for room.
-	roomPoll = 20 * time.Millisecond
+	// memoryPoll is how often a stream that waits looks for room.
+	memoryPoll = 20 * time.Millisecond
 )
 
 // use is one way of holding memory, with a limit of its own.
@@ -199,8 +199,8 @@ func (s *Share) take(u use, bytes int64) bool {
 
 // fits reports whether a connection may hold so much, beside what its identity and all would hold.
 func (m *Meter) fits(u use, all, identity, connection int64) bool {
-	room := (greed*(m.limits[u]-all) - identity) / (greed + 1)
-	return connection <= greed*room
+	available := (greed*(m.limits[u]-all) - identity) / (greed + 1)
+	return connection <= greed*available
 }
 
 // waiter is a message that has found no room.
@@ -225,7 +225,7 @@ func (m *Meter) await(ctx context.Context, try func() bool) bool {
 		select {
 		case <-w.wake:
 		case <-ctx.Done():
-		case <-time.After(roomPoll):
+		case <-time.After(memoryPoll):
 		}
 		if m.mu.Lock(); ctx.Err() == nil {
 			w.retry()
@@ -249,8 +249,8 @@ func (m *Meter) serveWaiters() {
 	}
 }
 
-// makeRoom brings the bytes that have arrived within their limits, after a connection has added to them.
-func (m *Meter) makeRoom(added *Share) {
+// enforceLimits brings the bytes that have arrived within their limits, after a connection has added to them.
+func (m *Meter) enforceLimits(added *Share) {
 	for m.held[arriving] > m.limits[arriving] {
 		m.greediest(arriving, added).shed()
 	}

@@ -68,7 +68,7 @@ func (m *Meter) serveHTTP(next http.Handler, w http.ResponseWriter, r *http.Requ
 
 // TooBusy refuses a request outside the API for lack of room.
 func TooBusy(w http.ResponseWriter, _ *http.Request) {
-	http.Error(w, noRoom, http.StatusTooManyRequests)
+	http.Error(w, noMemory, http.StatusTooManyRequests)
 }
 
 func (s *Share) countRefusals(change int) int {

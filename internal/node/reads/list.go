@@ -116,7 +116,7 @@ func (s *Server) homesToList(who caller, request *kestrelv1.ListRequest) (prefix
 // listPage fills a page from prefixes that are in key order and each within one home, or says what
 // its first record needs. Asking home by home, not cell by cell, reads little beyond the page and
 // follows homes that move.
-func (s *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, room int) (_ *kestrelv1.ListResponse, needs int, _ error) {
+func (s *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, bytesLeft int) (_ *kestrelv1.ListResponse, needs int, _ error) {
 	limit, widest := cmp.Or(int(request.Limit), limits.ListRecords), bareHomesAtOnce
 	if request.Values {
 		widest = homesAtOnce
@@ -124,13 +124,13 @@ func (s *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 	response, started := &kestrelv1.ListResponse{}, time.Now()
 	for width := 1; len(prefixes) > 0; width = min(2*width, widest) {
 		// No key equals its home's prefix, so a page that goes on after the prefix starts with that home.
-		if len(response.Records) == limit || room < leastAnswerBytes || time.Since(started) > pageTime {
+		if len(response.Records) == limit || bytesLeft < leastAnswerBytes || time.Since(started) > pageTime {
 			response.Next = prefixes[0]
 			break
 		}
-		wave := prefixes[:min(width, len(prefixes), room/leastAnswerBytes)]
+		wave := prefixes[:min(width, len(prefixes), bytesLeft/leastAnswerBytes)]
 		prefixes = prefixes[len(wave):]
-		answers, err := s.listAll(ctx, request, wave, limit-len(response.Records), room/len(wave))
+		answers, err := s.listAll(ctx, request, wave, limit-len(response.Records), bytesLeft/len(wave))
 		if err != nil {
 			return nil, 0, err
 		}
@@ -145,7 +145,7 @@ func (s *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 					return response, 0, nil
 				}
 				response.Records = append(response.Records, publicRecord(record))
-				room -= record.SizeVT()
+				bytesLeft -= record.SizeVT()
 			}
 			if answer.More {
 				response.Next = cmp.Or(answer.Next, wave[i])

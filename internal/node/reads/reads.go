@@ -18,11 +18,11 @@ import (
 const (
 	// callBytes is about what a call costs while it waits: its goroutine, stream and request.
 	callBytes = 16 << 10
-	// A cell is allowed an answer of between these sizes, as the client's share has room. The larger
+	// A cell is allowed an answer of between these sizes, as the client's share has memory. The larger
 	// fits any record.
 	leastAnswerBytes = 4 << 10
 	mostAnswerBytes  = limits.ValueBytes + 128<<10
-	// A reader that is known to want much waits for room for this, since small pages cost more work.
+	// A reader that is known to want much waits for memory for this, since small pages cost more work.
 	leastPageBytes = 256 << 10
 	// A client may have asked a cell for this many bytes of answers of one kind, and as many again
 	// for each windowDistance that its quickest read took. What it can put ahead of others, on this node and
@@ -75,7 +75,7 @@ func (r *read) admit() (*budget.Claim, error) {
 	return nil, failure.New(kestrelv1.Failure_REFUSED, "this client has as many such reads in progress as its share of the node's memory allows")
 }
 
-// within waits for room and calls ask with a bound for its answer, and again with a larger one if
+// within waits for memory and calls ask with a bound for its answer, and again with a larger one if
 // it says that it needs that. The claim is nil exactly if there is an error.
 func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (needs int, err error)) (*budget.Claim, error) {
 	r.pace(ctx, readPace)
@@ -84,7 +84,7 @@ func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (ne
 		if err != nil {
 			return nil, failure.New(kestrelv1.Failure_REFUSED, "earlier reads, or answers that have not been read, fill this client's share of the node's memory")
 		}
-		needs, err := ask(r.room(claim))
+		needs, err := ask(r.answerBytes(claim))
 		if err == nil && needs == 0 {
 			return claim, nil
 		}

@@ -259,7 +259,7 @@ func (f *tap) look(w *watcher) (state tapState, firstBytes int) {
 }
 
 // changes returns a watcher's next changes, as far as they fit. It has none if the tap has moved on.
-func (f *tap) changes(w *watcher, room int) *kestrelv1.WatchResponse {
+func (f *tap) changes(w *watcher, bytesLeft int) *kestrelv1.WatchResponse {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if w.after < f.floor {
@@ -267,7 +267,7 @@ func (f *tap) changes(w *watcher, room int) *kestrelv1.WatchResponse {
 	}
 	response := &kestrelv1.WatchResponse{Revision: max(w.after, f.head)}
 	for change := range f.after(w) {
-		if room -= change.SizeVT(); room < 0 {
+		if bytesLeft -= change.SizeVT(); bytesLeft < 0 {
 			response.Revision = change.Revision - 1
 			break
 		}

@@ -113,8 +113,8 @@ func (r reader) cost(bytes int) int64 {
 	return int64(bytes)
 }
 
-// room is the size of answer that a claim covers.
-func (r reader) room(claim *budget.Claim) int { return int(claim.Bytes() / r.cost(1)) }
+// answerBytes is the size of answer that a claim covers.
+func (r reader) answerBytes(claim *budget.Claim) int { return int(claim.Bytes() / r.cost(1)) }
 
 func (r *read) park(message readAnswer, claim *budget.Claim) {
 	size := message.SizeVT()

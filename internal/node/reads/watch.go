@@ -129,7 +129,7 @@ func (w *watcher) follow(ctx context.Context, f *tap) error {
 	}
 }
 
-// deliver sends changes from the tap. It picks them only once it has room: a watcher that waits
+// deliver sends changes from the tap. It picks them only once it has memory: a watcher that waits
 // must not keep alive what the tap drops meanwhile.
 func (w *watcher) deliver(ctx context.Context, f *tap, firstBytes int) error {
 	w.pace(ctx, messagePace)
@@ -138,7 +138,7 @@ func (w *watcher) deliver(ctx context.Context, f *tap, firstBytes int) error {
 		return err
 	}
 	defer claim.Release()
-	return w.tell(f.changes(w, w.room(claim)), claim)
+	return w.tell(f.changes(w, w.answerBytes(claim)), claim)
 }
 
 // catchUp reads a page for a watcher that is behind its tap.

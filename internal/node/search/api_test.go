@@ -127,14 +127,14 @@ func TestUnreadAnswersCountAgainstTheirOwnCallerOnly(t *testing.T) {
 	request, rows := &kestrelv1.SearchRequest{}, make([]table.Row, 100)
 	var unread []func()
 	for {
-		release, err := s.hold("greedy", request, rows)
+		release, err := s.charge("greedy", request, rows)
 		if err != nil {
 			require.Equal(t, codes.ResourceExhausted, status.Code(err))
 			break
 		}
 		unread = append(unread, release)
 	}
-	release, err := s.hold("modest", request, rows)
+	release, err := s.charge("modest", request, rows)
 	require.NoError(t, err)
 	for _, release := range append(unread, release, release) {
 		release()

@@ -67,13 +67,13 @@ func TestOneRequestMayExceedThePool(t *testing.T) {
 func TestALedgerMakesIdleHoldersYield(t *testing.T) {
 	ledger := NewLedger(9000)
 	idle, busy := Account{Ledger: ledger}, Account{Ledger: ledger}
-	require.Equal(t, 6000, idle.Hold(6000))
-	require.Equal(t, 2000, busy.Hold(0))
-	require.Equal(t, 2000, busy.Hold(3000))
-	require.Equal(t, 4000, idle.Hold(6000))
+	require.Equal(t, 6000, idle.Use(6000))
+	require.Equal(t, 2000, busy.Use(0))
+	require.Equal(t, 2000, busy.Use(3000))
+	require.Equal(t, 4000, idle.Use(6000))
 	require.False(t, ledger.Overdrawn())
-	busy.Hold(3001)
+	busy.Use(3001)
 	require.True(t, ledger.Overdrawn())
-	idle.Hold(0)
-	require.Equal(t, 6000, busy.Hold(3000))
+	idle.Use(0)
+	require.Equal(t, 6000, busy.Use(3000))
 }

@@ -24,8 +24,8 @@ type Account struct {
 	held int64
 }
 
-// Hold records what the holder has now, and returns the most that it should have.
-func (a *Account) Hold(bytes int) int {
+// Use records what the holder has now, and returns the most that it should have.
+func (a *Account) Use(bytes int) int {
 	if change := int64(bytes) - a.held; change != 0 {
 		a.held = int64(bytes)
 		a.used.Add(change)

@@ -38,7 +38,7 @@ type branch struct {
 	children map[string]*branch
 	// users counts the claims below, granted or not. A branch without any is dropped.
 	users int
-	held  int64
+	used  int64
 	// Only a leaf uses the rest. active is the part of held that is not parked.
 	active int64
 	// bookedUntil is when the work that Book was told of will have been done.
@@ -117,7 +117,7 @@ func (t *Tree) Take(ctx context.Context, ask Ask) (*Claim, error) {
 func (t *Tree) Used() int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.root.held
+	return t.root.used
 }
 
 // Bytes is what the claim was given.
@@ -162,7 +162,7 @@ func (c *Claim) Release() {
 
 func (c *Claim) resize(bytes int64) {
 	for b := c.leaf; b != nil; b = b.parent {
-		b.held += bytes - c.bytes
+		b.used += bytes - c.bytes
 	}
 	if c.parkedAt.IsZero() {
 		c.leaf.active += bytes - c.bytes
@@ -197,24 +197,24 @@ func (t *Tree) close(c *Claim) {
 	}
 }
 
-// room is how much more a branch may take. It is negative if the branch is over its share.
-func (t *Tree) room(b *branch) int64 {
+// available is how much more a branch may take. It is negative if the branch is over its share.
+func (t *Tree) available(b *branch) int64 {
 	if b.parent == nil {
-		return t.size - b.held
+		return t.size - b.used
 	}
-	return (treeGreed*t.room(b.parent) - b.held) / (treeGreed + 1)
+	return (treeGreed*t.available(b.parent) - b.used) / (treeGreed + 1)
 }
 
 // grant serves an owner that holds nothing whatever it needs while its parent has any room, since a
 // value may be larger than its whole share.
 func (t *Tree) grant(c *Claim) bool {
 	leaf, ask := c.leaf, c.ask
-	room := t.room(leaf)
-	if ask.Least > room && (leaf.held > 0 || ask.Least > SmallBytes && t.room(leaf.parent) <= 0) {
+	available := t.available(leaf)
+	if ask.Least > available && (leaf.used > 0 || ask.Least > SmallBytes && t.available(leaf.parent) <= 0) {
 		return false
 	}
 	// Only the first half of a share or window goes in large helpings, so that many small ones always fit.
-	helping := min(ask.Most, (room-leaf.held)/2)
+	helping := min(ask.Most, (available-leaf.used)/2)
 	if ask.Window > 0 {
 		if leaf.active > 0 && leaf.active+ask.Least > ask.Window {
 			return false
@@ -253,7 +253,7 @@ func (t *Tree) serve() {
 func (t *Tree) inTheWay(starved *Claim) (evictions []func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if leaf := starved.leaf; leaf.held > 0 || leaf.queue.Len() == 0 || leaf.queue.Front() != starved {
+	if leaf := starved.leaf; leaf.used > 0 || leaf.queue.Len() == 0 || leaf.queue.Front() != starved {
 		return nil
 	}
 	for around := starved.leaf.parent; around != nil && len(evictions) == 0; around = around.parent {

@@ -21,8 +21,8 @@ const (
 	blockPages            = blockBytes / pageBytes
 	// A block is joined once so many of its pages are resident. The rest become so too.
 	densePages = blockPages / 2
-	// The collector does not count those, so a process that has had over one part in roomShare of its memory joins no more.
-	roomShare = 8
+	// The collector does not count those, so a process that has had over one part in memoryShare of its memory joins no more.
+	memoryShare = 8
 	// The blocks are looked at every period, if the process has had leastFaults page faults since the last look.
 	period      = time.Second
 	leastFaults = blockPages / 4
@@ -44,7 +44,7 @@ func Keep(ctx context.Context, memory int64, busy func() bool) {
 	for sleep.For(ctx, sleep.ToBeat(period)) {
 		var usage unix.Rusage
 		_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for a bad argument.
-		if usage.Maxrss<<10 > memory/roomShare {
+		if usage.Maxrss<<10 > memory/memoryShare {
 			return
 		}
 		j.allowance = min(j.allowance+period/timeShare, mostAllowance)

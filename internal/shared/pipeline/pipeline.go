@@ -164,9 +164,9 @@ func (p *Pipeline[T]) Take(link Link, now time.Time, send func(*Operation[T], At
 		return again
 	}
 	// Lanes that are gathering go too, since the message is paid for.
-	room, served := messageWeight, 0
+	weightLeft, served := messageWeight, 0
 	for _, l := range p.ready {
-		if room <= 0 {
+		if weightLeft <= 0 {
 			break
 		}
 		served++
@@ -182,12 +182,12 @@ func (p *Pipeline[T]) Take(link Link, now time.Time, send func(*Operation[T], At
 			if !l.allows(o, min(taken, l.credit/2)) {
 				break
 			}
-			if room < messageWeight && o.weight() > room {
-				room = 0
+			if weightLeft < messageWeight && o.weight() > weightLeft {
+				weightLeft = 0
 				break
 			}
 			send(o, p.launch(o, link, now, taken == 0))
-			room, taken = room-o.weight(), taken+o.weight()
+			weightLeft, taken = weightLeft-o.weight(), taken+o.weight()
 		}
 	}
 	p.ready = append(p.ready, p.ready[:served]...)

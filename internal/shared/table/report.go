@@ -93,7 +93,7 @@ func checkFields(row *Row, valid *dictionary[Word]) error {
 	if count := row.cursor().left; count > MaxFields {
 		return fmt.Errorf("%d attributes and labels are more than the limit of %d", count, MaxFields)
 	}
-	room, last := MaxReportBytes-len(row.ID), ""
+	bytesLeft, last := MaxReportBytes-len(row.ID), ""
 	for field := range row.Fields {
 		entry := field.Word.Value()
 		if _, isNew := valid.index(field.Word); isNew {
@@ -112,12 +112,12 @@ func checkFields(row *Row, valid *dictionary[Word]) error {
 		case math.IsNaN(field.Value) || math.IsInf(field.Value, 0):
 			return fmt.Errorf("%s is %v, not a finite number", entry.Name, field.Value)
 		case !entry.IsLabel:
-			room -= 8
+			bytesLeft -= 8
 		}
-		room, last = room-len(entry.Name)-len(entry.Text), entry.Name
+		bytesLeft, last = bytesLeft-len(entry.Name)-len(entry.Text), entry.Name
 	}
-	if room < 0 {
-		return fmt.Errorf("the report is %d bytes over the limit of %d", -room, MaxReportBytes)
+	if bytesLeft < 0 {
+		return fmt.Errorf("the report is %d bytes over the limit of %d", -bytesLeft, MaxReportBytes)
 	}
 	return nil
 }

@@ -6,24 +6,24 @@ import (
 )
 
 const (
-	// Holds that can wait may fill newSevenths of the seats. Four clients' eight connections then leave six: four for the
+	// Pins that can wait may fill newSevenths of the seats. Four clients' eight connections then leave six: four for the
 	// guests of a neighbour that hangs, which may all come here, and two more for the half of those that stay.
 	newSevenths = 4
-	// An identity may hold holdGreed times the room that it leaves.
-	holdGreed = 16
+	// An identity may pin pinGreed times the seats that it leaves.
+	pinGreed = 16
 )
 
-// Need says how much of a crowd a [Hold] may use.
+// Need says how much of a crowd a [Pin] may use.
 type Need int
 
 const (
-	// CanWait leaves room for the urgent.
+	// CanWait leaves seats for the urgent.
 	CanWait Need = iota
-	// Urgent may have any seat that is not held.
+	// Urgent may have any seat that is not pinned.
 	Urgent
 )
 
-// load is what some holds take: connections, and the places that were reserved with them.
+// load is what some pins take: connections, and the places that were reserved with them.
 type load struct{ connections, reserved int }
 
 func (l load) plus(other load) load {
@@ -34,10 +34,10 @@ func (l load) minus(other load) load { return l.plus(load{-other.connections, -o
 
 func (l load) places() int { return max(l.connections, l.reserved) }
 
-// holds counts a connection's holds, by the places that each reserves.
-type holds [3]int
+// pins counts a connection's pins, by the places that each reserves.
+type pins [3]int
 
-func (h holds) load() load {
+func (h pins) load() load {
 	for places := len(h) - 1; places >= 0; places-- {
 		if h[places] > 0 {
 			return load{1, places}
@@ -46,18 +46,18 @@ func (h holds) load() load {
 	return load{}
 }
 
-// Hold keeps one connection from being closed for lack of room. Its zero value holds none.
-type Hold struct {
+// Pin keeps one connection from being closed for lack of seats. Its zero value pins none.
+type Pin struct {
 	mu     sync.Mutex
 	member *member
 	places int
 	ended  bool
 }
 
-// Move holds the connection with a remote address instead, or reports that there is no room and changes
+// Move pins the connection with a remote address instead, or reports that there is no seat and changes
 // nothing. It reserves up to two places, for that connection and one that its client has yet to use.
-// Holds that share a connection share those. A connection outside any crowd needs no room.
-func (h *Hold) Move(remote net.Addr, places int, need Need) bool {
+// Pins that share a connection share those. A connection outside any crowd needs no seat.
+func (h *Pin) Move(remote net.Addr, places int, need Need) bool {
 	addr, crowded := remote.(memberAddr)
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -74,39 +74,39 @@ func (h *Hold) Move(remote net.Addr, places int, need Need) bool {
 }
 
 // Release lets the connection go, until the next move.
-func (h *Hold) Release() { h.release(false) }
+func (h *Pin) Release() { h.release(false) }
 
 // End lets the connection go. Later moves do nothing.
-func (h *Hold) End() { h.release(true) }
+func (h *Pin) End() { h.release(true) }
 
-func (h *Hold) release(end bool) {
+func (h *Pin) release(end bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.ended = h.ended || end; h.member != nil {
 		crowd := h.member.crowd
 		crowd.mu.Lock()
 		defer crowd.mu.Unlock()
-		crowd.countHold(h.member, h.places, -1)
+		crowd.countPin(h.member, h.places, -1)
 		h.member = nil
 	}
 }
 
 // move also returns the connection that must go, if any.
-func (c *Crowd) move(h *Hold, to *member, places int, need Need) (loser *member, moved bool) {
+func (c *Crowd) move(h *Pin, to *member, places int, need Need) (loser *member, moved bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.has(to) || to.identity == "" {
 		return nil, false
 	}
-	room, before := c.seats(), c.held[to.identity].places()
+	seats, before := c.seats(), c.pinned[to.identity].places()
 	if need == CanWait {
-		room = room * newSevenths / 7
+		seats = seats * newSevenths / 7
 	}
-	c.countHold(h.member, h.places, -1)
-	c.countHold(to, places, 1)
-	if own := c.held[to.identity].places(); own > before && own > holdGreed*(room-c.allHeld.places()) || c.allHeld.connections > c.seats() {
-		c.countHold(to, places, -1)
-		c.countHold(h.member, h.places, 1)
+	c.countPin(h.member, h.places, -1)
+	c.countPin(to, places, 1)
+	if own := c.pinned[to.identity].places(); own > before && own > pinGreed*(seats-c.allPinned.places()) || c.allPinned.connections > c.seats() {
+		c.countPin(to, places, -1)
+		c.countPin(h.member, h.places, 1)
 		return nil, false
 	}
 	h.member, h.places = to, places
@@ -119,17 +119,17 @@ func (c *Crowd) move(h *Hold, to *member, places int, need Need) (loser *member,
 	return loser, true
 }
 
-func (c *Crowd) countHold(m *member, places, change int) {
+func (c *Crowd) countPin(m *member, places, change int) {
 	if m != nil && c.has(m) {
-		before := m.holds.load()
-		m.holds[places] += change
-		c.charge(m.identity, m.holds.load().minus(before))
+		before := m.pins.load()
+		m.pins[places] += change
+		c.charge(m.identity, m.pins.load().minus(before))
 	}
 }
 
 func (c *Crowd) charge(identity string, change load) {
-	c.allHeld = c.allHeld.plus(change)
-	if c.held[identity] = c.held[identity].plus(change); c.held[identity] == (load{}) {
-		delete(c.held, identity)
+	c.allPinned = c.allPinned.plus(change)
+	if c.pinned[identity] = c.pinned[identity].plus(change); c.pinned[identity] == (load{}) {
+		delete(c.pinned, identity)
 	}
 }

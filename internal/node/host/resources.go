@@ -21,8 +21,8 @@ const (
 	windowParts = 4
 )
 
-// room is what the replicas of a node share: its memory, its disk and its attention.
-type room struct {
+// resources are what the replicas of a node share: its memory, its disk and its attention.
+type resources struct {
 	disk                                 *store.Shared
 	log, preloaded, events, index, inbox *budget.Ledger
 	// replayBytes is how much log each replica may load as it starts.
@@ -30,9 +30,9 @@ type room struct {
 	hushedUntil atomic.Int64
 }
 
-func newRoom(h *Host, replicas int) *room {
+func newResources(h *Host, replicas int) *resources {
 	ledger := func(share budget.Share) *budget.Ledger { return budget.NewLedger(budget.Bytes(share)) }
-	m := &room{
+	m := &resources{
 		disk: store.NewShared(h.DataDir, budget.Bytes(budget.Store), h.Logger),
 		log:  ledger(budget.Log), preloaded: ledger(budget.Values), events: ledger(budget.Events), index: ledger(budget.Keys), inbox: ledger(budget.Inbox),
 		replayBytes: int(budget.Bytes(budget.Log)) / max(replicas, 2),
@@ -48,14 +48,14 @@ func newRoom(h *Host, replicas int) *room {
 	return m
 }
 
-// Room describes the node's disk to those who place replicas.
-func (h *Host) Room() *wire.Echo_Room {
-	space := h.room.disk.Space()
+// DiskSpace describes the node's disk to those who place replicas.
+func (h *Host) DiskSpace() *wire.Echo_Room {
+	space := h.resources.disk.Space()
 	return &wire.Echo_Room{Free: space.Free, Reserve: space.Reserve, Largest: space.Largest}
 }
 
 // hush is called while a failover is near.
-func (m *room) hush(now time.Duration) {
+func (m *resources) hush(now time.Duration) {
 	if until := m.hushedUntil.Load(); (until == 0 || now > time.Duration(until)+hushFor) && m.hushedUntil.CompareAndSwap(until, int64(now+hushFor)) {
 		// On a short disk checkpoints wait for compactions, and the failover's writes for checkpoints.
 		if m.disk.Space().Shortage == wire.Shortage_ENOUGH {
@@ -64,27 +64,27 @@ func (m *room) hush(now time.Duration) {
 	}
 }
 
-// tenant is one replica's part of the room.
+// tenant is one replica's part of the resources.
 type tenant struct {
 	host                          *Host
 	log, preloaded, events, index budget.Account
 }
 
 func newTenant(h *Host) *tenant {
-	m := h.room
+	m := h.resources
 	return &tenant{h, budget.Account{Ledger: m.log}, budget.Account{Ledger: m.preloaded}, budget.Account{Ledger: m.events}, budget.Account{Ledger: m.index}}
 }
 
-// holds records what the replica uses, and returns what it may.
-func (t *tenant) holds(use replica.Use) replica.Allowance {
+// allow records what the replica uses, and returns what it may.
+func (t *tenant) allow(use replica.Use) replica.Allowance {
 	h := t.host
-	space := h.room.disk.Space()
-	room := replica.Allowance{
-		Log: t.log.Hold(use.Log), Preloaded: t.preloaded.Hold(use.Preloaded), Events: t.events.Hold(use.Events),
-		Disk: int(space.LogBytes), Slack: int(space.SlackBytes), Hushed: h.now() < time.Duration(h.room.hushedUntil.Load()),
+	space := h.resources.disk.Space()
+	allowed := replica.Allowance{
+		Log: t.log.Use(use.Log), Preloaded: t.preloaded.Use(use.Preloaded), Events: t.events.Use(use.Events),
+		Disk: int(space.LogBytes), Slack: int(space.SlackBytes), Hushed: h.now() < time.Duration(h.resources.hushedUntil.Load()),
 	}
-	if t.index.Hold(use.Index); t.index.Overdrawn() || space.Shortage != wire.Shortage_ENOUGH {
-		room.Shortage = &wire.Shortage{Site: h.Site, Disk: space.Shortage, Memory: t.index.Overdrawn()}
+	if t.index.Use(use.Index); t.index.Overdrawn() || space.Shortage != wire.Shortage_ENOUGH {
+		allowed.Shortage = &wire.Shortage{Site: h.Site, Disk: space.Shortage, Memory: t.index.Overdrawn()}
 	}
-	return room
+	return allowed
 }

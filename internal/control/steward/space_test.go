@@ -20,7 +20,7 @@ func (f *fleet) tellOfRoom(room *wire.Echo_Room, except string) {
 		for _, site := range region.Sites {
 			for _, r := range f.repairers {
 				if site.Name != except && !slices.Contains(f.groups[firstCell].voters, site.Name) {
-					r.scout.rooms[site.Name] = room
+					r.scout.diskSpace[site.Name] = room
 				}
 			}
 		}
@@ -70,12 +70,12 @@ func TestAVoterWhoseDiskIsUsedUpIsReplaced(t *testing.T) {
 
 func TestTheReserveHoldsTheSecondCopyOfASmallerReplica(t *testing.T) {
 	s := newScout()
-	s.rooms["used"] = &wire.Echo_Room{Free: 100, Reserve: 60, Largest: 30}
-	s.rooms["empty"] = &wire.Echo_Room{Free: 70, Reserve: 30}
-	require.True(t, s.roomy("used", 35))
-	require.False(t, s.roomy("used", 36))
-	require.True(t, s.roomy("empty", 20))
-	require.False(t, s.roomy("empty", 21))
+	s.diskSpace["used"] = &wire.Echo_Room{Free: 100, Reserve: 60, Largest: 30}
+	s.diskSpace["empty"] = &wire.Echo_Room{Free: 70, Reserve: 30}
+	require.True(t, s.hasSpace("used", 35))
+	require.False(t, s.hasSpace("used", 36))
+	require.True(t, s.hasSpace("empty", 20))
+	require.False(t, s.hasSpace("empty", 21))
 }
 
 func TestANewCellKeepsOffShortDisks(t *testing.T) {
@@ -84,7 +84,7 @@ func TestANewCellKeepsOffShortDisks(t *testing.T) {
 		f := newFleet(t, topologytest.Reference(3, 5))
 		for site := range f.base.Sites() {
 			if !slices.Contains(roomy, site.Name) {
-				f.repairers[group.Region(1)].scout.rooms[site.Name] = short
+				f.repairers[group.Region(1)].scout.diskSpace[site.Name] = short
 			}
 		}
 		cells := len(f.atlas.Map(group.Region(1)).Quorums)

@@ -26,12 +26,12 @@ func inRoom(t *testing.T, test func(room)) {
 	})
 }
 
-func (r room) dial(identity string, mayHold bool) net.Conn {
+func (r room) dial(identity string, mayPin bool) net.Conn {
 	_, far := net.Pipe()
 	r.port.arriving <- far
 	conn, err := r.listener.Accept()
 	require.NoError(r.t, err)
-	inflow.Identify(conn, func() (string, bool) { return identity, mayHold })
+	inflow.Identify(conn, func() (string, bool) { return identity, mayPin })
 	return conn
 }
 
@@ -39,12 +39,12 @@ func (r room) dial(identity string, mayHold bool) net.Conn {
 func (r room) clients(identity string, need inflow.Need) (conns []net.Conn) {
 	for {
 		data, control := r.dial(identity, true), r.dial(identity, true)
-		if !new(inflow.Hold).Move(data.RemoteAddr(), 2, need) {
+		if !new(inflow.Pin).Move(data.RemoteAddr(), 2, need) {
 			data.Close()
 			control.Close()
 			return conns
 		}
-		require.True(r.t, new(inflow.Hold).Move(control.RemoteAddr(), 0, inflow.Urgent))
+		require.True(r.t, new(inflow.Pin).Move(control.RemoteAddr(), 0, inflow.Urgent))
 		conns = append(conns, data, control)
 	}
 }
@@ -81,7 +81,7 @@ func TestUrgentHoldsFindRoomAmongBusyConnections(t *testing.T) {
 		require.Equal(r.t, 240, countOpen(agents...))
 		resident := r.clients("controller", inflow.CanWait)
 		require.Len(r.t, resident, 128)
-		require.True(r.t, new(inflow.Hold).Move(resident[0].RemoteAddr(), 2, inflow.CanWait), "a connection that is held needs no more room")
+		require.True(r.t, new(inflow.Pin).Move(resident[0].RemoteAddr(), 2, inflow.CanWait), "a connection that is held needs no more room")
 		require.NotEmpty(r.t, r.clients("another", inflow.CanWait), "one identity has taken all")
 		moved := r.clients("controller", inflow.Urgent)
 		require.GreaterOrEqual(r.t, len(moved), len(resident)*2/3)
@@ -91,14 +91,14 @@ func TestUrgentHoldsFindRoomAmongBusyConnections(t *testing.T) {
 
 func TestAHoldGivesItsRoomBack(t *testing.T) {
 	inRoom(t, func(r room) {
-		var hold inflow.Hold
+		var pin inflow.Pin
 		first := r.dial("controller", true)
-		require.True(r.t, hold.Move(first.RemoteAddr(), 2, inflow.CanWait))
+		require.True(r.t, pin.Move(first.RemoteAddr(), 2, inflow.CanWait))
 		others := r.clients("controller", inflow.CanWait)
-		require.True(r.t, hold.Move(r.dial("controller", true).RemoteAddr(), 2, inflow.CanWait))
+		require.True(r.t, pin.Move(r.dial("controller", true).RemoteAddr(), 2, inflow.CanWait))
 		require.Empty(r.t, r.clients("controller", inflow.CanWait))
-		hold.End()
-		hold.Move(first.RemoteAddr(), 2, inflow.Urgent)
+		pin.End()
+		pin.Move(first.RemoteAddr(), 2, inflow.Urgent)
 		others[0].Close()
 		others[1].Close()
 		require.Len(r.t, r.clients("controller", inflow.CanWait), 4)
