@@ -189,7 +189,9 @@ type SponsorMessage struct {
 	Number  uint64 `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
 	Padding []byte `protobuf:"bytes,12,opt,name=padding,proto3" json:"padding,omitempty"`
 	// The renewals count as any others, but get no answer. Such a message has no number.
-	Unanswered    bool `protobuf:"varint,140,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Unanswered bool `protobuf:"varint,140,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// All the messages that a node sends at one moment have the same round. It starts at random, and rises by one.
+	Round         uint64 `protobuf:"fixed64,14,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *SponsorMessage) GetUnanswered() bool {
 	return false
 }
 
+func (x *SponsorMessage) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // Withdrawal goes from a sponsor to a cell's voters. Its lists run in parallel.
 type Withdrawal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -329,6 +338,8 @@ type Withdrawal struct {
 	Supports []uint64               `protobuf:"fixed64,2,rep,packed,name=supports,proto3" json:"supports,omitempty"`
 	// For how much longer the support's last answer may be believed.
 	LeftUs []uint32 `protobuf:"varint,3,rep,packed,name=left_us,json=leftUs,proto3" json:"left_us,omitempty"`
+	// The round of that answer, or zero if an earlier answer may be believed for longer. A warning has none.
+	Rounds []uint64 `protobuf:"fixed64,6,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
 	// Nothing is withdrawn yet. The sessions have been silent for so long that they should inherit nothing, for left_us.
 	Warning bool `protobuf:"varint,4,opt,name=warning,proto3" json:"warning,omitempty"`
 	// With a warning: they are heard, and say that their writes are blocked.
@@ -386,6 +397,13 @@ func (x *Withdrawal) GetSupports() []uint64 {
 func (x *Withdrawal) GetLeftUs() []uint32 {
 	if x != nil {
 		return x.LeftUs
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetRounds() []uint64 {
+	if x != nil {
+		return x.Rounds
 	}
 	return nil
 }
@@ -662,7 +680,7 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x03 \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\x12!\n" +
-	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\x8a\x03\n" +
+	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\xa0\x03\n" +
 	"\x0eSponsorMessage\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
@@ -682,12 +700,14 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\apadding\x18\f \x01(\fR\apadding\x12\x1f\n" +
 	"\n" +
 	"unanswered\x18\x8c\x01 \x01(\bR\n" +
-	"unanswered\"\xb0\x01\n" +
+	"unanswered\x12\x14\n" +
+	"\x05round\x18\x0e \x01(\x06R\x05round\"\xc8\x01\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1a\n" +
 	"\bsupports\x18\x02 \x03(\x06R\bsupports\x12\x17\n" +
-	"\aleft_us\x18\x03 \x03(\rR\x06leftUs\x12\x18\n" +
+	"\aleft_us\x18\x03 \x03(\rR\x06leftUs\x12\x16\n" +
+	"\x06rounds\x18\x06 \x03(\x06R\x06rounds\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\bR\awarning\x12\x18\n" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12\x1d\n" +
 	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\"H\n" +

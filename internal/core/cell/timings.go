@@ -9,7 +9,7 @@ import (
 const (
 	// A burst of grants is taken to be over this long after an expiry was last near.
 	burstLasts = 2 * time.Second
-	// An owner's expiry waits for those of others for at most one part in gatherShare of its embargo. The rest is for the commit.
+	// An owner's expiry waits for those of others for at most one part in gatherShare of the notice that its sponsors gave. The rest is for the commit.
 	gatherShare = 3
 	// Reviews of the permits are restPerSession apart for each session, up to longestRest.
 	restPerSession = 10 * time.Microsecond

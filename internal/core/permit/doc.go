@@ -29,7 +29,8 @@
 // # Why belief ends first
 //
 // A node counts a permit from the touch's sending, and a replica from a time by which that is sure to have been. Any two of three supports share
-// one with any other two, and a withdrawal says how long its last answer may be believed. An expiry names the
+// one with any other two, and a withdrawal says how long its last answer may be believed. Where two sponsors last
+// answered the same sending, the word of either will do for both. An expiry names the
 // session's last touch, and does nothing if the log has a later one. So any one voter's dates will do. Lost, repeated
 // and reordered messages can only delay a confirmation or an expiry. Clock rates may differ by 1%.
 //

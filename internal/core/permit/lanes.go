@@ -252,6 +252,7 @@ func (h *Holder) sendRenewals(now time.Duration) {
 			s.rouse()
 		}
 	}
+	h.round++
 	for _, l := range h.lanes {
 		h.steer(now, l)
 		var due []*session
@@ -263,6 +264,7 @@ func (h *Holder) sendRenewals(now time.Duration) {
 		spared := h.spares(now, l, due)
 		for some := range slices.Chunk(due, sessionsPerDatagram) {
 			message := encodeRenewals(now, some, l.cells)
+			message.Round = h.round
 			message.Unanswered = spared
 			if !spared {
 				l.ask(now, message)

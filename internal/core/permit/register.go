@@ -85,6 +85,9 @@ type notice struct {
 	support            uint64
 	withdrawn, blocked bool
 	at, until          time.Duration
+	// Another withdrawal that names the same round may show that belief ends sooner.
+	round      uint64
+	beliefEnds time.Duration
 	// served is how long the cell had served by then, and servedAt when it last had.
 	served, servedAt time.Duration
 }
@@ -96,6 +99,8 @@ type Verdict struct {
 	BeliefEnds time.Duration
 	// Withdrawn says that the newest permit has lost its supports. Otherwise it has run out.
 	Withdrawn bool
+	// SaidToEnd is the same end by each sponsor's own word, which is later by the ways to it and from it.
+	SaidToEnd time.Duration
 }
 
 // Standing is what a cell makes of a session as an heir. Each includes those before it.
@@ -262,7 +267,7 @@ func (e *entry) beliefEnds(without []uint64) (ends time.Duration, withdrawn bool
 		if without != nil && (saved{names: without}).covers(permit) {
 			return longAgo
 		}
-		return min(permit.ends, e.lostAt(permit))
+		return min(permit.ends, e.disbelievedAt(permit))
 	}
 	ends = e.assumedUntil
 	for _, b := range e.brought {
@@ -382,7 +387,13 @@ func (r *Register) Hear(withdrawal *wire.Withdrawal) {
 			continue
 		}
 		until := r.now + time.Duration(withdrawal.LeftUs[i])*time.Microsecond
-		e.note(notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt})
+		news := notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt}
+		news.beliefEnds = until
+		if news.withdrawn && len(withdrawal.Rounds) == count {
+			news.round = withdrawal.Rounds[i]
+		}
+		e.note(news)
+		e.dateRound(news.round)
 	}
 }
 
@@ -416,7 +427,7 @@ func (e *entry) second(permit saved, timeOf func(notice) time.Duration) time.Dur
 	return second
 }
 
-// lostAt is when belief on a permit ends for want of supports, or Never.
+// lostAt is when two of a permit's supports are over, each by its own sponsor's word, or Never.
 func (e *entry) lostAt(permit saved) time.Duration {
 	return e.second(permit, func(n notice) time.Duration {
 		if n.withdrawn {
@@ -462,6 +473,10 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 		if at := verdict.BeliefEnds - early; r.now < at {
 			next = min(next, at)
 		} else if r.hadItsChance(e, verdict.Withdrawn, commitTime) {
+			verdict.SaidToEnd = verdict.BeliefEnds
+			if verdict.Withdrawn {
+				verdict.SaidToEnd = max(verdict.BeliefEnds, e.lostAt(e.newestNamed()))
+			}
 			verdicts = append(verdicts, verdict)
 		}
 	}
