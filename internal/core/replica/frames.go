@@ -28,6 +28,8 @@ type streams struct {
 	leader string
 	term   uint64
 	seated bool
+	// known is the leader of whom the subscribers know.
+	known string
 }
 
 type asker struct {
@@ -99,6 +101,9 @@ func (r *Replica) noteAsker(c serving.Caller) {
 
 // announceLeader spares the sites that wait for an election the time until their next ping. The winner of a
 // recovery election turns their frames down until it is seated, a round trip or two later, and so tells them again.
+//
+// Subscribers are told of a new leader too. One that first wrote at 1.8 s would otherwise send that to a leader which went dark
+// at 0 s and was replaced at 1.2 s, and find the winner only at 2.8 s.
 func (r *Replica) announceLeader() {
 	s, leader := &r.streams, r.named()
 	if leader == s.leader && r.identity.Term == s.term && r.seated() == s.seated {
@@ -108,9 +113,21 @@ func (r *Replica) announceLeader() {
 	if leader == "" {
 		return
 	}
-	for _, a := range s.askers {
+	told := slices.Clone(s.askers)
+	if s.known != "" && leader != s.known && !r.Starved {
+		for u := range r.server.Subscribers {
+			told = append(told, asker{site: u.Site, origin: u.Origin})
+		}
+	}
+	s.known = leader
+	slices.SortFunc(told, compareAskers)
+	for _, a := range slices.CompactFunc(told, func(a, b asker) bool { return compareAskers(a, b) == 0 }) {
 		r.reply(serving.Caller{Site: a.site, Origin: a.origin, ID: stream.NoticeID, MembersIndex: r.membership.Index}, wire.Reply_OK, nil)
 	}
+}
+
+func compareAskers(a, b asker) int {
+	return cmp.Or(cmp.Compare(a.site, b.site), cmp.Compare(a.origin, b.origin))
 }
 
 func (r *Replica) tickStreams() {

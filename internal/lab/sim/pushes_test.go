@@ -78,3 +78,19 @@ func TestAGrantIsPromptAfterItsReplicaHasGone(t *testing.T) {
 		})
 	}
 }
+
+// The owner has sent the dead leader nothing that could be late, so only the replica at which it waits for grants can tell it.
+func TestAWriteAfterAnElectionGoesStraightToTheWinner(t *testing.T) {
+	for seed := range uint64(12) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			owner, h := s.owner("C2", 0)
+			s.runFor(s.between(0, 3*time.Second))
+			old := s.cell.leader()
+			s.network.split(s.region(old.region), s.except(s.region(old.region)...))
+			s.runFor(2500 * time.Millisecond)
+			farthest := slices.Max(slices.Concat(s.network.roundTrips[1], s.network.roundTrips[2]))
+			op := owner.write(false, h)
+			s.awaitMoment(2*farthest+100*time.Millisecond, "the write", func() bool { return op.result != nil })
+		})
+	}
+}
