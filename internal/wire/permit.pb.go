@@ -184,6 +184,8 @@ type SponsorMessage struct {
 	BlockCells []uint64 `protobuf:"varint,8,rep,packed,name=block_cells,json=blockCells,proto3" json:"block_cells,omitempty"`
 	// Sessions that the node has let go, of which no cell need be told.
 	Closed []uint64 `protobuf:"fixed64,9,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	// Sessions that have more cells than their last renewals said. Such a message renews none.
+	Joined []uint64 `protobuf:"fixed64,15,rep,packed,name=joined,proto3" json:"joined,omitempty"`
 	// The number rises with each sending on one of the node's lanes, and the answer repeats both. A padded message gets a padded answer.
 	Lane    uint64 `protobuf:"varint,13,opt,name=lane,proto3" json:"lane,omitempty"`
 	Number  uint64 `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`
@@ -292,6 +294,13 @@ func (x *SponsorMessage) GetBlockCells() []uint64 {
 func (x *SponsorMessage) GetClosed() []uint64 {
 	if x != nil {
 		return x.Closed
+	}
+	return nil
+}
+
+func (x *SponsorMessage) GetJoined() []uint64 {
+	if x != nil {
+		return x.Joined
 	}
 	return nil
 }
@@ -680,7 +689,7 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x03 \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\x12!\n" +
-	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\xa0\x03\n" +
+	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\xb8\x03\n" +
 	"\x0eSponsorMessage\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
@@ -694,7 +703,8 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\x06blocks\x18\a \x03(\x04R\x06blocks\x12\x1f\n" +
 	"\vblock_cells\x18\b \x03(\x04R\n" +
 	"blockCells\x12\x16\n" +
-	"\x06closed\x18\t \x03(\x06R\x06closed\x12\x12\n" +
+	"\x06closed\x18\t \x03(\x06R\x06closed\x12\x16\n" +
+	"\x06joined\x18\x0f \x03(\x06R\x06joined\x12\x12\n" +
 	"\x04lane\x18\r \x01(\x04R\x04lane\x12\x16\n" +
 	"\x06number\x18\v \x01(\x04R\x06number\x12\x18\n" +
 	"\apadding\x18\f \x01(\fR\apadding\x12\x1f\n" +

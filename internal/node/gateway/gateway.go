@@ -49,6 +49,7 @@ type Renewals interface {
 	Follow(session uint64, cell group.ID, holds bool)
 	Attached(session uint64, cell group.ID, attachment uint64)
 	Behind(session uint64, cells []group.ID)
+	Hasten(session uint64)
 	Unfollow(session uint64, cell group.ID)
 	Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace, left time.Duration)
 	UntilBeat() time.Duration

@@ -61,6 +61,7 @@ func (s *session) accept(invitation *wire.Invitation, answer func(*wire.Invitati
 			answer(&wire.InvitationAnswer{Attached: err == nil && result.Code == wire.Code_OK})
 		}
 	})
+	s.after = append(s.after, func() { s.server.config.Renewals.Hasten(s.who.session) })
 	// With one ID for both copies, a late one cannot bring back an attachment that has ended.
 	op.Body.Id = rand.Uint64() | 1
 	answer(&wire.InvitationAnswer{Attach: op.Body})

@@ -41,6 +41,11 @@ func (r *Renewals) Attached(session uint64, cell group.ID, attachment uint64) {
 	r.holder.with(func(time.Duration) { r.holder.core.Attached(session, cell, attachment) })
 }
 
+// Hasten asks at once for the session's first permits in the cells that it has begun to follow.
+func (r *Renewals) Hasten(session uint64) {
+	r.holder.with(func(time.Duration) { r.holder.core.Hasten(session) })
+}
+
 // Behind names the cells that have grants for the session which have not reached the node.
 func (r *Renewals) Behind(session uint64, cells []group.ID) {
 	r.holder.with(func(time.Duration) { r.holder.behind[session] = cells })

@@ -1,0 +1,52 @@
+package permit
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// Hasten sends a session's first touches now, and not with its next renewal. It is for one whose attach has just left,
+// and that may be handed a record before that is answered. The grant would otherwise come ahead of any confirmation, and
+// so in doubt. And if the site went dark meanwhile, no sponsor could tell the cell.
+func (h *Holder) Hasten(id uint64) {
+	if s := h.session(id); s != nil && len(s.renewals) > 0 {
+		h.eager = true
+	}
+}
+
+// tellOfJoins has sponsors add the cells that owners have joined since their last renewals, in case there is no other.
+// It is no sign of life, so it puts off no withdrawal.
+func (h *Holder) tellOfJoins() {
+	if len(h.joined) == 0 {
+		return
+	}
+	for _, l := range h.lanes {
+		var ids []uint64
+		for _, s := range h.joined {
+			if s.uses(l) {
+				ids = append(ids, s.id)
+			}
+		}
+		for some := range slices.Chunk(ids, sessionsPerDatagram) {
+			message := &wire.SponsorMessage{Joined: some, Blocks: l.cells.blocks, BlockCells: l.cells.bits}
+			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: message})
+		}
+	}
+	h.joined = nil
+}
+
+// takeJoins only adds cells, since the message may have been overtaken. A session that has been closed stays so.
+func (s *Sponsor) takeJoins(message *wire.SponsorMessage) {
+	for _, session := range message.Joined {
+		given := s.supports[session]
+		if given == nil || given.cells == nil {
+			continue
+		}
+		cells := &cellSet{slices.Clone(message.Blocks), slices.Clone(message.BlockCells)}
+		for cell := range given.cells.all {
+			cells.add(cell)
+		}
+		given.cells = cells
+	}
+}
