@@ -1500,6 +1500,8 @@ type Heartbeat struct {
 	LedSlowlyMs uint32 `protobuf:"varint,86,opt,name=led_slowly_ms,json=ledSlowlyMs,proto3" json:"led_slowly_ms,omitempty"`
 	// The sender's machine has no processor time to spare.
 	Full bool `protobuf:"varint,87,opt,name=full,proto3" json:"full,omitempty"`
+	// The sender has done its share of a failover's burst, and could do more.
+	Idle bool `protobuf:"varint,95,opt,name=idle,proto3" json:"idle,omitempty"`
 	// The sender's high-water mark of the receiver.
 	HighWater     *HighWater `protobuf:"bytes,90,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1833,6 +1835,13 @@ func (x *Heartbeat) GetLedSlowlyMs() uint32 {
 func (x *Heartbeat) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIdle() bool {
+	if x != nil {
+		return x.Idle
 	}
 	return false
 }
@@ -3539,7 +3548,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xa1\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xb5\n" +
 	"\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
@@ -3591,7 +3600,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"successors\x12\x1b\n" +
 	"\tcommit_ms\x18U \x01(\rR\bcommitMs\x12\"\n" +
 	"\rled_slowly_ms\x18V \x01(\rR\vledSlowlyMs\x12\x12\n" +
-	"\x04full\x18W \x01(\bR\x04full\x126\n" +
+	"\x04full\x18W \x01(\bR\x04full\x12\x12\n" +
+	"\x04idle\x18_ \x01(\bR\x04idle\x126\n" +
 	"\n" +
 	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterB\r\n" +
 	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +

@@ -70,6 +70,7 @@ func (c *Cell) Advance() time.Duration { return max(c.advance(), c.now) }
 
 func (c *Cell) advanceReplica() time.Duration {
 	next := c.Replica.Advance()
+	c.NoteInherited(c.state.TakeInherited())
 	changed, all := c.state.TakeChangedSessions()
 	if all {
 		c.register.Copy(c.state.Sessions)

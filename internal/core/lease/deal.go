@@ -163,6 +163,13 @@ func (s *State) TakeEffort() int {
 	return effort
 }
 
+// TakeInherited counts the records that have gone to heirs since the last call, and the heirs' first writes.
+func (s *State) TakeInherited() int {
+	records := s.inheritances
+	s.inheritances = 0
+	return records
+}
+
 // dealOrphans returns how many records it gave out.
 func (d *dealer) dealOrphans(p *pool, budget int) int {
 	s, heirs, room := d.State, d.heirs, 0

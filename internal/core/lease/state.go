@@ -80,9 +80,11 @@ type State struct {
 	chronicle *chronicle
 	unsaved   unsaved
 	preloaded preloaded
-	spare     spare
-	sizes     sizes
-	changed   map[string]struct{}
+	// inheritances is for TakeInherited.
+	inheritances int
+	spare        spare
+	sizes        sizes
+	changed      map[string]struct{}
 	// pushed is set when a session's stream has grown.
 	pushed bool
 	effort int

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -29,18 +28,7 @@ func (r *Replica) cutOff() bool {
 	return !r.led() && !r.inTouch() && r.detector.SinceLed() > 2*detector.SuspectAfter+r.detector.OwnDelay()
 }
 
-// ShedsSubscribers reports whether a leader should send its subscribers to its neighbour. One with processor time to spare
-// has queued all its share before the first writes come. Any other has more work than the neighbour from then on.
-func (r served) ShedsSubscribers() bool {
-	if len(r.survivors) == 0 || !slices.ContainsFunc(r.proposals.pending, func(p *proposal) bool { return p.copied != nil }) {
-		return false
-	}
-	return slices.ContainsFunc(r.peers, func(p *peer) bool { return r.sameRegion(p.Site, r.Site) && r.couldLead(p) })
-}
-
-func (r served) BackedUp(site string) bool {
-	return r.Network.Backlog(site, PathRequest) > replication.MaxBacklogBytes
-}
+func (r served) Backlog(site string) int { return r.Network.Backlog(site, PathRequest) }
 
 func (r served) Reply(c serving.Caller, outcome wire.Reply_Outcome, body []byte) {
 	r.reply(c, outcome, body)

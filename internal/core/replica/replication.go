@@ -35,6 +35,11 @@ func (r replicated) Distance(site string) time.Duration { return r.distance(site
 
 func (r replicated) Leads() bool { return r.role == raft.StateLeader }
 
+func (r replicated) Busy(site string) bool {
+	p := r.peer(site)
+	return p == nil || r.Bursting() && !r.isIdleNeighbour(p)
+}
+
 func (r replicated) Abridges() bool { return r.role == raft.StateLeader && len(r.survivors) > 0 }
 
 // CopiedIn is nil unless the entry is an open proposal of this replica's whose frame was copied.

@@ -11,11 +11,10 @@ import (
 
 // A full link carries each entry once. Raft repeats an unanswered probe at every heartbeat, and after a refusal sends
 // again all that was in flight. Behind a long queue those copies would leave room for nothing else, and keep it long.
-// So appends wait here and not in the connection, where a repeat can still take their place. Pushes wait too, since
-// a subscriber that gives up on a late one asks another replica for it.
+// So appends wait here and not in the connection, where a repeat can still take their place.
 
-// MaxBacklogBytes may wait in a site's connections before it is backed up.
-const MaxBacklogBytes = 2 * MaxAppendBytes
+// maxBacklogBytes may wait in a site's connections before it is backed up.
+const maxBacklogBytes = 2 * MaxAppendBytes
 
 // unanswered is the last large append that has left for a replica, until that answers for it.
 type unanswered struct {
@@ -30,7 +29,7 @@ func (u *unanswered) take(answer *raftpb.Message) {
 }
 
 func (o *Outbox) backedUp() bool {
-	return o.bytes > 0 && o.sender.source.Backlog(o.peer.Site) > MaxBacklogBytes
+	return o.bytes > 0 && o.sender.source.Backlog(o.peer.Site) > maxBacklogBytes
 }
 
 // awaitLink returns when to look again at a peer that is backed up. A former leader's appends are of no use.

@@ -45,8 +45,8 @@ func (o *Outbox) consign(messages []*wire.RaftMessage) bool {
 		slices.ContainsFunc(o.messages, func(message *raftpb.Message) bool { return message.GetType() != raftpb.MsgApp }) {
 		return false
 	}
-	if o.relayedMore > 0 {
-		o.relayedMore -= o.bytes
+	if o.relayedMore > 0 || o.sender.source.Busy(o.relay.peer.Site) {
+		o.relayedMore = max(o.relayedMore, 0) - o.bytes
 		last := o.messages[len(o.messages)-1]
 		o.consigned = max(o.consigned, last.GetIndex()+uint64(len(last.Entries)))
 		o.sender.source.SendBurst(o.peer.Site, &wire.Envelope{Raft: messages, Unordered: true})

@@ -49,6 +49,8 @@ type Source interface {
 	Backlog(site string) int
 	// Leads reports whether the replica is Raft's leader.
 	Leads() bool
+	// Busy reports whether a site has too much to do to be a relay.
+	Busy(site string) bool
 	// Abridges reports whether it is a leader whose writers may send copies to its followers.
 	Abridges() bool
 	// CopiedIn is nil unless the entry's command was so copied.

@@ -12,6 +12,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// No page is made while so many bytes wait for its site. Until it is made, another replica can take its subscriber at no cost.
+const maxQueuedPageBytes = 256 << 10
+
 // pushes holds the subscriptions to the machine's news.
 type pushes struct {
 	byTopic map[string][]*subscription
@@ -21,6 +24,8 @@ type pushes struct {
 	// backedUp are due again at retryAt.
 	backedUp []*subscription
 	retryAt  time.Duration
+	// queuedFor has the sites whose pages may not all have left.
+	queuedFor map[string]bool
 }
 
 type subscription struct {
@@ -58,6 +63,7 @@ func (s *Server) Subscribe(c Caller, request *wire.Request) {
 	default:
 		if p.byID == nil {
 			p.byID, p.byTopic = map[uint64]*subscription{}, map[string][]*subscription{}
+			p.queuedFor = map[string]bool{}
 		}
 		u = &subscription{Caller: c, topic: topical.Topic(request.Query), query: bytes.Clone(request.Query)}
 		p.byID[c.ID], p.byTopic[u.topic] = u, append(p.byTopic[u.topic], u)
@@ -101,12 +107,7 @@ func (s *Server) push(changed []string) {
 		if u.due = false; u.ended {
 			continue
 		}
-		if !u.owed && s.replica.ShedsSubscribers() {
-			p.end(u)
-			s.replica.Reply(u.Caller, wire.Reply_BUSY, nil)
-			continue
-		}
-		if s.replica.BackedUp(u.Site) {
+		if s.replica.Backlog(u.Site) > maxQueuedPageBytes {
 			u.due = true
 			p.backedUp = append(p.backedUp, u)
 			continue
@@ -125,12 +126,34 @@ func (s *Server) push(changed []string) {
 		}
 		s.replica.Push(u.Caller, answer, next)
 		s.recycle(answer)
+		p.queuedFor[u.Site] = true
 		pushed += len(answer)
 		u.query, u.Progress, u.owed = next, u.Progress+uint64(len(answer)), false
 		if next == nil {
 			p.end(u)
 		} else {
 			p.check(u)
+		}
+	}
+}
+
+// PagesDue reports whether some subscriber waits for a page to be made.
+func (s *Server) PagesDue() bool { return s.pushes.due.Len()+len(s.pushes.backedUp) > 0 }
+
+// PagesQueued reports whether some that have been made may still wait in a connection.
+func (s *Server) PagesQueued() bool {
+	sites := s.pushes.queuedFor
+	maps.DeleteFunc(sites, func(site string, _ bool) bool { return s.replica.Backlog(site) == 0 })
+	return len(sites) > 0
+}
+
+// ShedSubscribers sends those of some sites that wait for a page to another replica. If the replica is behind, any may.
+func (s *Server) ShedSubscribers(at func(site string) bool, behind bool) {
+	p := &s.pushes
+	for _, id := range slices.Sorted(maps.Keys(p.byID)) {
+		if u := p.byID[id]; at(u.Site) && (u.due || behind) {
+			p.end(u)
+			s.replica.Reply(u.Caller, wire.Reply_BUSY, nil)
 		}
 	}
 }

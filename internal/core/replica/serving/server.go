@@ -38,10 +38,8 @@ type Replica interface {
 	HasLeader() bool
 	// Leaving reports whether all who wait here for news should go elsewhere.
 	Leaving() bool
-	// ShedsSubscribers reports whether those with news should get it from another replica.
-	ShedsSubscribers() bool
-	// BackedUp reports whether too much waits in the connection to a site.
-	BackedUp(site string) bool
+	// Backlog is how many bytes wait in the connection to a site.
+	Backlog(site string) int
 	// Reply answers a request. It must count the body with [Server.Spend].
 	Reply(c Caller, outcome wire.Reply_Outcome, body []byte)
 	// Push sends a page of news, and the query that continues after it.
