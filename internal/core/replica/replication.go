@@ -62,6 +62,8 @@ func (r replicated) LogEnd() uint64 {
 	return max(r.appended, r.LastIndex())
 }
 
+func (r replicated) Ignores(message *raftpb.Message) bool { return r.standsAgainst(message) }
+
 func (r replicated) Step(from string, message *raftpb.Message) { r.onRaft(from, message) }
 
 // planRelay takes the followers that keep up, nearest first.

@@ -51,9 +51,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 			return
 		}
 		r.verifyCommit(message)
-		// A leader that has lost its majority may still send, and must not end every attempt to
-		// replace it. One that has a majority says so in its heartbeat, which ends the attempt.
-		if r.role == raft.StatePreCandidate && r.now < r.election.endsAt && message.GetTerm() == r.identity.Term {
+		if r.standsAgainst(message) {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -76,6 +74,12 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		sender.waitsUntil = r.now + time.Second
 	}
 	r.step(message)
+}
+
+// standsAgainst reports whether the replica is trying to replace a message's sender. A leader that has lost its majority may still
+// send, and must not end every such attempt. One that has a majority says so in its heartbeat, which does end it.
+func (r *Replica) standsAgainst(message *raftpb.Message) bool {
+	return r.role == raft.StatePreCandidate && r.now < r.election.endsAt && message.GetTerm() == r.identity.Term
 }
 
 // forgot reports whether a current leader's heartbeat commits past the end of the log. It commits no more than

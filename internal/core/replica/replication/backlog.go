@@ -60,6 +60,18 @@ func (o *Outbox) dropAppends(doomed func(*raftpb.Message) bool) {
 	})
 }
 
+// dropAnswered drops the waiting appends whose entries the follower says that it has.
+func (o *Outbox) dropAnswered(answer *raftpb.Message) {
+	if answer.GetReject() {
+		return
+	}
+	o.dropAppends(func(waiting *raftpb.Message) bool {
+		n := len(waiting.Entries)
+		same := waiting.GetTo() == answer.GetFrom() && waiting.GetTerm() == answer.GetTerm()
+		return same && n > 0 && waiting.Entries[n-1].GetIndex() <= answer.GetIndex()
+	})
+}
+
 // supersede drops the waiting appends that Raft has begun to send again.
 func (o *Outbox) supersede(next *raftpb.Message) {
 	n := len(o.messages)

@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"errors"
 	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/wire"
@@ -57,7 +59,7 @@ func CopiesOf(from string, frame *wire.Request) *Copied {
 // abridge leaves out of some appends the commands that a follower has been sent, and reports whether there were any.
 // An entry that Raft sends again goes in full.
 func (o *Outbox) abridge(messages []*wire.RaftMessage) bool {
-	if !o.sender.source.Abridges() || o.sender.now < o.directUntil {
+	if !o.sender.source.Abridges() {
 		return false
 	}
 	before := len(o.abridged)
@@ -142,6 +144,23 @@ func (c *copies) fill(g gap) bool {
 	return true
 }
 
+// skipLogged takes from the front of an append with gaps what the log has got in another way.
+func (in *Inbox) skipLogged(a *earlyAppend) {
+	for len(a.gaps) > 0 {
+		first := a.Entries[0]
+		term, err := in.log.Term(first.GetIndex())
+		if term != first.GetTerm() && !errors.Is(err, raft.ErrCompacted) {
+			return
+		}
+		if a.gaps[0].entry == first {
+			a.gaps = a.gaps[1:]
+		}
+		a.LogTerm = first.Term
+		a.Index = first.Index
+		a.Entries = a.Entries[1:]
+	}
+}
+
 // AskForCopies asks the leader for the entries whose copies are overdue, and returns when more may be. While others
 // still come, the follower is more likely behind in its reading, and to ask would only add to that.
 func (in *Inbox) AskForCopies() time.Duration {
@@ -167,8 +186,11 @@ func (in *Inbox) AskForCopies() time.Duration {
 	return next
 }
 
-// Tidy drops the copies of frames that the leader has refused or never had.
+// Tidy drops the copies of frames that the leader has refused or never had. While appends wait, theirs may still come.
 func (in *Inbox) Tidy() {
+	if in.Waits() {
+		return
+	}
 	c := &in.copies
 	maps.DeleteFunc(c.kept, func(_ copyName, kept waiting[*wire.Request]) bool {
 		old := in.now-kept.since > copiesLast

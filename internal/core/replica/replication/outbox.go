@@ -158,6 +158,7 @@ func (o *Outbox) Answered(answer *raftpb.Message) {
 	o.reviewDetour(o.sender.now, answer)
 	o.timeAnswer(o.sender.now, answer)
 	o.unanswered.take(answer)
+	o.dropAnswered(answer)
 }
 
 func (o *Outbox) timeAnswer(now time.Duration, answer *raftpb.Message) {

@@ -94,7 +94,7 @@ func (in *Inbox) Relay() {
 	in.orders = slices.DeleteFunc(in.orders, func(w waiting[*wire.Consignment]) bool {
 		order := w.item
 		if term, err := in.log.Term(order.LastIndex); err != nil || term != order.LastTerm || order.Append.Index > order.LastIndex {
-			return in.waitedInVain(w.since)
+			return in.waitedInVain(w.since, relayWait)
 		}
 		if order.Append.Index < order.LastIndex {
 			entries, err := in.log.Entries(order.Append.Index+1, order.LastIndex+1, math.MaxUint64)

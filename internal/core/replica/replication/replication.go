@@ -67,6 +67,8 @@ type Sink interface {
 	Appended() uint64
 	// LogEnd is the index of the last entry, once Raft has dealt with all that it was given.
 	LogEnd() uint64
+	// Ignores reports whether an append would be dropped now, though it might be taken in a moment.
+	Ignores(message *raftpb.Message) bool
 	// Step gives Raft an append.
 	Step(from string, message *raftpb.Message)
 }

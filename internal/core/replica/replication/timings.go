@@ -8,8 +8,9 @@ const (
 	// A peer whose connection is backed up is looked at again this often.
 	backlogPeriod = 5 * time.Millisecond
 	// A consignment waits for its entries, and an early append for those before it, until the log has
-	// not grown for this long. Giving up on a path that is only slow would send all in flight again.
+	// not grown for this long. The leader is then asked to send those again, and has until earlyLast.
 	relayWait = 1500 * time.Millisecond
+	earlyLast = 3 * relayWait
 	// A follower asks for an abridged entry once no copy has come for a round trip and copyWait. It keeps an unused one for copiesLast.
 	copyWait   = 50 * time.Millisecond
 	copiesLast = 2 * relayWait
