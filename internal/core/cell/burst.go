@@ -37,7 +37,7 @@ func (c *Cell) expectBurst() {
 	c.burst.prepared = false
 	if c.burst.near = c.expiryNear(); c.burst.near {
 		c.burst.overAt = c.now + burstLasts
-	} else if c.now > c.burst.overAt {
+	} else if c.now > c.burst.overAt && !c.Bursting() {
 		c.state.DropPreloaded()
 	}
 }

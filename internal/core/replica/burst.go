@@ -49,7 +49,7 @@ func (r *Replica) shareBurst() {
 		b.idle = false
 		return
 	}
-	if r.server.PagesDue() {
+	if r.server.PagesDue() || r.inbox.Waits() || r.awaitsCopiedFrames() {
 		r.extendBurst()
 	}
 	caughtUp := len(r.applying.batches) == 0 && !r.server.PagesDue()
@@ -68,6 +68,11 @@ func (r *Replica) shareBurst() {
 		b.caughtUpAt = r.now
 		r.server.ShedSubscribers(func(site string) bool { return r.sameRegion(site, r.Site) }, len(r.applying.batches) > 0)
 	}
+}
+
+// awaitsCopiedFrames reports whether a leader has first writes that are not applied yet.
+func (r *Replica) awaitsCopiedFrames() bool {
+	return slices.ContainsFunc(r.proposals.pending, func(p *proposal) bool { return p.copied != nil })
 }
 
 func (r *Replica) isIdleNeighbour(p *peer) bool {

@@ -68,7 +68,7 @@ func (r *Replica) checkpointDue() bool {
 
 // hushed reports whether a failover's first writes may need the machine.
 func (r *Replica) hushed() bool {
-	return r.footprint.Hushed || r.now-r.election.termAt < calmAfterElection
+	return r.footprint.Hushed || r.Bursting() || r.now-r.election.termAt < calmAfterElection
 }
 
 // membershipCanWait reports whether a new membership need not be saved yet. Only a learner waits for that, or a group

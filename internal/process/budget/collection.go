@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,9 +11,18 @@ import (
 const (
 	putOffFor    = 3 * time.Second
 	putOffFactor = 4
+	// A burst that goes on adds a step at a time, up to the time that a failover may take.
+	putOffStep    = time.Second
+	longestPutOff = 15 * time.Second
 )
 
-var failoverNear = make(chan struct{})
+var (
+	failoverNear = make(chan struct{})
+	burstGoesOn  atomic.Bool
+)
+
+// BurstGoesOn prolongs the effect of PutOffCollection.
+func BurstGoesOn() { burstGoesOn.Store(true) }
 
 // PutOffCollection says that a failover is near. Nearly all that its burst allocates stays in use, so a collection
 // during it would take a sixth of a voter's time and free little. It never blocks.
@@ -33,8 +43,16 @@ func GovernCollection(ctx context.Context) {
 		}
 		usual := debug.SetGCPercent(-1)
 		debug.SetGCPercent(usual * putOffFactor)
-		time.Sleep(putOffFor)
+		began := time.Now()
+		awaitEndOfBurst(began)
 		debug.SetGCPercent(usual)
-		time.Sleep(putOffFor)
+		time.Sleep(time.Since(began))
+	}
+}
+
+func awaitEndOfBurst(began time.Time) {
+	for time.Since(began) < putOffFor || burstGoesOn.Load() && time.Since(began) < longestPutOff {
+		burstGoesOn.Store(false)
+		time.Sleep(putOffStep)
 	}
 }
