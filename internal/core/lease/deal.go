@@ -80,6 +80,7 @@ func (s *State) deal(named *wire.Deal) {
 	if !named.Abridged {
 		budget -= s.dealContested(dealerOf)
 	}
+	s.inheritances += max(len(records), DealRecords-budget)
 	s.effort += (DealRecords - budget) * dealtRecordEffort
 }
 
@@ -163,7 +164,7 @@ func (s *State) TakeEffort() int {
 	return effort
 }
 
-// TakeInherited counts the records that have gone to heirs since the last call, and the heirs' first writes.
+// TakeInherited counts the records that have been dealt since the last call, and the heirs' first writes.
 func (s *State) TakeInherited() int {
 	records := s.inheritances
 	s.inheritances = 0

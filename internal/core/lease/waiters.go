@@ -133,7 +133,6 @@ func (s *State) grantLot(lot []*record, to claim) {
 
 // inherit gives a record to an heir, which may have queued for it too.
 func (s *State) inherit(r *record, to *session) {
-	s.inheritances++
 	if r.awaitedBy(to) {
 		s.pass(r, claim{session: to})
 	} else {

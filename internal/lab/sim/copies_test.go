@@ -77,3 +77,25 @@ func TestPromisesHoldThroughAFaultAmongCopies(t *testing.T) {
 	}
 	assert.Greater(t, abridged, 60)
 }
+
+// Of two heirs, each near voter has one.
+func TestAnIdleVoterTakesTheHeirsOfOneThatIsBehind(t *testing.T) {
+	fleet := threeRegions()
+	fleet.sitesPerRegion, fleet.chunkBytes = 4, 2<<10
+	for _, behind := range []string{"B1", "B2"} {
+		for _, at := range []string{"B3", "B4"} {
+			scriptIn(t, fleet, 1, func(s scene) {
+				s.operator.desire(0, []string{"A1", "A2", "B1", "B2", "C1"})
+				owner, _ := s.owner("A3", 0)
+				s.hoard(owner, 50)
+				heir := s.waiter(at)
+				s.runFor(3 * time.Second)
+				s.byName[behind].pagesBackUp = true
+				s.network.split(s.region(0), s.sites)
+				s.awaitMoment(3*time.Second, "the expiry", func() bool { return s.counts.Expiries > 0 })
+				s.awaitMoment(400*time.Millisecond, "the grant", func() bool { return heir.holding(key) != nil })
+				s.byName[behind].pagesBackUp = false
+			})
+		}
+	}
+}

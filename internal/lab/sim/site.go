@@ -36,6 +36,8 @@ type site struct {
 	linkDelay time.Duration
 	// lateness is the least that the node finds its timers to have.
 	lateness time.Duration
+	// pagesBackUp has its connections for requests seem full.
+	pagesBackUp bool
 	// savesStall holds up the writes of the state alone.
 	savesStall bool
 	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.
@@ -197,7 +199,10 @@ func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
 func (s *site) Warm(_ string, bytes int) { s.warmed = max(s.warmed, bytes) }
 
 // Backlog implements replica.Network. Simulated links have no queues, so in some runs they only seem full, for 30 ms in 100.
-func (s *site) Backlog(string, replica.Path) int {
+func (s *site) Backlog(_ string, path replica.Path) int {
+	if s.pagesBackUp && path == replica.PathRequest {
+		return 1 << 30
+	}
 	if s.w.backsUp && s.w.now%(100*time.Millisecond) < 30*time.Millisecond {
 		return 1 << 30
 	}

@@ -32,3 +32,16 @@ func TestAFlappingOwnerPutsCollectionOffForHalfOfTheTime(t *testing.T) {
 		require.Equal(t, []uint64{400, 100, 400, 100}, percents)
 	})
 }
+
+func TestCollectionIsPutOffWhileABurstGoesOn(t *testing.T) {
+	for burst, putOff := range map[time.Duration]time.Duration{time.Second: putOffFor, 6 * time.Second: 7 * time.Second, time.Minute: longestPutOff} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			for at := putOffStep / 2; at < burst; at += putOffStep {
+				defer time.AfterFunc(at, BurstGoesOn).Stop()
+			}
+			awaitEndOfBurst(began)
+			require.Equal(t, putOff, time.Since(began))
+		})
+	}
+}

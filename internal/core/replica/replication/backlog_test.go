@@ -60,3 +60,17 @@ func TestARepeatedProbeLeavesOutWhatIsOnItsWay(t *testing.T) {
 	p.unanswered.take(&raftpb.Message{Index: new(uint64(10))})
 	require.Equal(t, [][2]uint64{{10, 25}}, send(appendOf(10, 25)), "only the empty one has arrived")
 }
+
+func TestWhatAFollowerHasAnsweredForIsNotSentAgain(t *testing.T) {
+	var o Outbox
+	o.wait(appendOf(10, 20), appendOf(20, 30), appendOf(30, 40))
+	answer := func(from, term uint64, reject bool) {
+		o.dropAnswered(&raftpb.Message{From: &from, Term: &term, Index: new(uint64(35)), Reject: &reject})
+	}
+	answer(2, 3, true)
+	answer(2, 2, false)
+	answer(1, 3, false)
+	require.Len(t, o.spans(t), 3)
+	answer(2, 3, false)
+	require.Equal(t, [][2]uint64{{30, 40}}, o.spans(t))
+}
