@@ -10,7 +10,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import traceback
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -60,9 +59,27 @@ def play(argv: list[str]) -> None:
     sys.path.insert(0, str(HERE / "lib"))
     try:
         runpy.run_path(argv[0], run_name="__main__")
-    except Exception:
-        traceback.print_exc()
+    except Exception as error:
+        sys.excepthook(type(error), error, error.__traceback__)
         sys.exit(NO_VERDICT)
+
+
+def isolate(argv: list[str], under: list[str], capture: bool) -> subprocess.CompletedProcess[str]:
+    """Play a case in namespaces and a scratch folder of its own, so that nothing of it outlives it."""
+    command = [*under, "unshare", "-nmpf", "--mount-proc", "--kill-child", "sh", "-c", ISOLATED, "-"]
+    command += [sys.executable, "-u", str(HERE / "run.py"), "--play", *argv]
+    with tempfile.TemporaryDirectory(prefix="case", ignore_cleanup_errors=True) as scratch:
+        os.chmod(scratch, 0o1777)
+        own = {"CASE_IS_ISOLATED": "1", "PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch}
+        return subprocess.run(
+            command,
+            env=SILENT_DEATHS | os.environ | own,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE if capture else None,
+            stderr=subprocess.STDOUT,
+            text=True,
+            errors="replace",
+        )
 
 
 def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, Result]:
@@ -74,21 +91,8 @@ def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, 
     def run(case: str) -> Result:
         lane = lanes.get()
         began = time.monotonic()
-        command = ["timeout", "-s", "KILL", str(CASE_SECONDS), "taskset", "-c", lane]
-        command += ["unshare", "-nmpf", "--mount-proc", "--kill-child", "sh", "-c", ISOLATED, "-"]
-        command += [sys.executable, __file__, "--play", str(HERE / case), *arguments]
-        with tempfile.TemporaryDirectory(prefix="case", ignore_cleanup_errors=True) as scratch:
-            os.chmod(scratch, 0o1777)
-            done = subprocess.run(
-                command,
-                cwd=HERE.parent,
-                env=SILENT_DEATHS | os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch},
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-                text=True,
-                errors="replace",
-            )
+        limits = ["timeout", "-s", "KILL", str(CASE_SECONDS), "taskset", "-c", lane]
+        done = isolate([str(HERE / case), *arguments], limits, capture=True)
         lanes.put(lane)
         code = done.returncode if done.returncode in (PASSED, FAILED) else NO_VERDICT
         figure = done.stdout.strip().rpartition("\n")[2]
@@ -120,6 +124,7 @@ def main() -> int:
     parser.add_argument("--share-of", metavar="COMMIT", help="only those that CI runs for this commit")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
     args = parser.parse_args()
+    os.chdir(HERE.parent)
     cases, known = every_case(), known_issues()
     for name in args.names + known:
         if not any(name in (case, case.partition("/")[0]) for case in cases):
@@ -137,7 +142,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)
         binary = f"{folder}/kestrel"
-        subprocess.run(["go", "build", "-o", binary, "./cmd/kestrel"], cwd=HERE.parent, check=True)
+        subprocess.run(["go", "build", "-o", binary, "./cmd/kestrel"], check=True)
         for per_lane in CASES_PER_LANE:
             results |= run_all(cases, [binary] + ["control"] * args.control, per_lane)
             cases = [case for case in cases if results[case].code == NO_VERDICT]
@@ -147,5 +152,11 @@ def main() -> int:
 if __name__ == "__main__":
     if sys.argv[1:2] == ["--play"]:
         play(sys.argv[2:])
+    elif sys.argv[1:2] == ["--isolate"]:
+        if len(sys.argv) < 4:
+            print(f"usage: {sys.argv[2]} KESTREL [control]", file=sys.stderr)
+            sys.exit(NO_VERDICT)
+        paths = map(os.path.abspath, sys.argv[2:4])
+        sys.exit(isolate([*paths, *sys.argv[4:]], [], capture=False).returncode)
     else:
         sys.exit(main())

@@ -1,0 +1,143 @@
+"""What every case needs: its arguments, a scratch folder, verdicts, waiting, processes and builds.
+
+A case that was started by hand, as `cases/AREA/NAME KESTREL [control]`, starts again here as run.py would
+start it. So its processes, mounts and firewall always end with it, and its folder is removed.
+"""
+
+import atexit
+import functools
+import os
+import shutil
+import subprocess as sp
+import sys
+import tempfile
+import time
+import traceback
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Any, NoReturn, TypeVar
+
+Found = TypeVar("Found")
+SHARED = os.path.dirname(os.path.realpath(__file__))
+if "CASE_IS_ISOLATED" not in os.environ:
+    os.execv(sys.executable, [sys.executable, f"{SHARED}/../run.py", "--isolate", *sys.argv])
+
+now, sleep = time.monotonic, time.sleep
+BIN = os.path.abspath(sys.argv[1])
+CONTROL = sys.argv[2:3] == ["control"]
+CHECKOUT = os.getcwd()
+DIR = tempfile.mkdtemp(prefix="case-")
+BEGAN = now()
+children: list[sp.Popen[Any]] = []
+
+
+@dataclass
+class _Area:
+    lib: str = SHARED
+    # How often until() looks, unless it is told.
+    step: float = 0.05
+    # A verdict ends the process, from any thread. Otherwise it raises SystemExit, so `finally` runs.
+    ends_at_once: bool = False
+    # Each process leads a session, and so gets its own share of the processors where Linux groups by them.
+    own_sessions: bool = False
+
+
+_area = _Area()
+
+
+def area(file: str, **habits: Any) -> str:
+    """Take the habits of the area whose library is this file, and return that library's folder."""
+    global _area
+    _area = _Area(os.path.dirname(os.path.abspath(file)), **habits)
+    return _area.lib
+
+
+@atexit.register
+def _keep() -> None:
+    if folder := os.environ.get("KEEP"):
+        bulky = shutil.ignore_patterns("data", "*-data*", "disks", "bin", "*.bin", "src-*")
+        try:
+            shutil.copytree(DIR, folder, dirs_exist_ok=True, ignore=bulky)
+        except OSError as error:
+            print("not all was kept:", error, file=sys.stderr)
+
+
+def _end(code: int, text: object, at_once: bool) -> NoReturn:
+    print(text, flush=True)
+    if at_once:
+        _keep()
+        os._exit(code)
+    sys.exit(code)
+
+
+def _crashed(*error: Any) -> None:
+    traceback.print_exception(*error)
+    _end(2, f"set-up failed: {error[1]!r}", at_once=True)
+
+
+sys.excepthook = _crashed
+
+
+def need(holds: Found | None, why: object) -> Found:
+    """Return what holds, or end the case without a verdict."""
+    if not holds:
+        _end(2, f"set-up failed: {why}", _area.ends_at_once)
+    return holds
+
+
+def verdict(fault: object, figure: object) -> NoReturn:
+    _end(1 if fault else 0, figure, _area.ends_at_once)
+
+
+def say(*words: object) -> None:
+    print(f"[{now() - BEGAN:5.1f}]", *words, flush=True)
+
+
+def until(holds: Callable[[], Found], seconds: float, step: float | None = None) -> Found:
+    """Return the first true result of holds(), or its last."""
+    last = now() + seconds
+    while not (found := holds()) and now() < last:
+        sleep(_area.step if step is None else step)
+    return found
+
+
+def sh(command: str, inside: Iterable[str] = (), text: str | None = None) -> None:
+    sp.run([*inside, "sh", "-ec", command], check=True, stdout=sp.DEVNULL, input=text, text=True)
+
+
+def spawn(argv: Iterable[object], **options: Any) -> sp.Popen[Any]:
+    child = sp.Popen(list(map(str, argv)), **{"start_new_session": _area.own_sessions, **options})
+    children.append(child)
+    return child
+
+
+def _go_build(tree: str, program: str, *arguments: str) -> str:
+    made = sp.run(["go", "build", "-C", tree, "-o", program, *arguments], capture_output=True, text=True)
+    need(made.returncode == 0, "go build: " + made.stderr[-2000:])
+    return program
+
+
+@functools.cache
+def build(*names: str, tree: str = CHECKOUT) -> str:
+    """Build Go files of the area's library, or else of this one, on the product in a tree."""
+    folder = _area.lib if os.path.exists(f"{_area.lib}/{names[0]}.go") else SHARED
+    program = f"{DIR if tree == CHECKOUT else tree}/bin/{'-'.join(names)}"
+    return _go_build(tree, program, *(f"{folder}/{name}.go" for name in names))
+
+
+def build_package(package: str) -> str:
+    return _go_build(CHECKOUT, f"{DIR}/bin/{os.path.basename(package)}", package)
+
+
+@functools.cache
+def source_of(commit: str) -> str:
+    tree = f"{DIR}/src-{commit}"
+    sh(f"mkdir {tree}; git -C {CHECKOUT} archive {commit} | tar -x -C {tree}")
+    return tree
+
+
+@functools.cache
+def kestrel_of(commit: str) -> str:
+    """Build an earlier release."""
+    program = f"{DIR}/bin/kestrel-{commit}"
+    return _go_build(source_of(commit), program, "-trimpath", "-buildvcs=false", "./cmd/kestrel")
