@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -57,4 +58,26 @@ func TestANodeWithGraceIsAskedLessAndWaitedFor(t *testing.T) {
 		_, later := s.b.counts(func() { time.Sleep(time.Second) })
 		s.holds(early == 0 && later > 0, "the neighbour had %d openings within the grace, and %d renewals after it", early, later)
 	})
+}
+
+func TestALateFirstNodeIsTriedNoMoreThanOneThatRefuses(t *testing.T) {
+	for name, fault := range map[string]func(*scriptedNode){
+		"refuses reads":   func(*scriptedNode) {},
+		"late with reads": func(n *scriptedNode) { n.hangs = true },
+		"late to confirm": func(n *scriptedNode) { n.readable, n.hung = true, true },
+	} {
+		playAlone(t, func(s *scene) {
+			s.a.locked(func() { fault(s.a) })
+			s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+			time.Sleep(20 * time.Second)
+			s.a.locked(func() { s.a.trials = 0 })
+			openings, _ := s.a.counts(func() { time.Sleep(2 * time.Minute) })
+			s.a.locked(func() {
+				s.holds(openings+s.a.trials <= 120, "%s: %d openings and %d other calls", name, openings, s.a.trials)
+				s.a.readable, s.a.hung = true, false
+			})
+			time.Sleep(14 * time.Second)
+			s.a.locked(func() { s.holds(!s.a.opened.Guest, "%s: the session has not returned", name) })
+		})
+	}
 }

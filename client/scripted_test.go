@@ -65,6 +65,8 @@ type scriptedNode struct {
 	blockedCells       []uint64
 	lastRenewal        *kestrelv1.RenewRequest
 	renewals, openings int
+	// trials counts the reads, and the renewals outside a stream.
+	trials int
 	// These go with every answer to a renewal.
 	onlySlow bool
 	grace    time.Duration
@@ -181,6 +183,7 @@ func (n *scriptedNode) Get(ctx context.Context, r *kestrelv1.GetRequest) (_ *kes
 	}
 	hangs, record := false, &kestrelv1.Record{}
 	n.locked(func() {
+		n.trials++
 		record.Version = n.version
 		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, n.homes[limits.HomeOf(r.Key)], 1) {
 			err, hangs = errors.New("no majority"), n.hangs
@@ -197,6 +200,7 @@ func (n *scriptedNode) Get(ctx context.Context, r *kestrelv1.GetRequest) (_ *kes
 func (n *scriptedNode) Renew(_ context.Context, renewal *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
 	word := &kestrelv1.RenewResponse{Echo: renewal.Echo}
 	n.locked(func() {
+		n.trials++
 		for _, c := range n.confirming {
 			if !n.hung {
 				word.Confirmations = append(word.Confirmations, &kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Sequence: renewal.Sequence})
