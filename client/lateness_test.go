@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -80,4 +81,47 @@ func TestALateFirstNodeIsTriedNoMoreThanOneThatRefuses(t *testing.T) {
 			s.a.locked(func() { s.holds(!s.a.opened.Guest, "%s: the session has not returned", name) })
 		})
 	}
+}
+
+func TestABacklogOfReadsWaitsAtTheClientOnlyWhileItsNodeIsSwamped(t *testing.T) {
+	const reads = 300
+	for _, swamped := range []bool{false, true} {
+		playAlone(t, func(s *scene) {
+			s.a.locked(func() { s.a.onlySlow, s.a.hangs = swamped, true })
+			var outcomes []<-chan error
+			for range reads {
+				time.Sleep(100 * time.Millisecond)
+				outcomes = append(outcomes, start(func() error {
+					_, err := s.client.Get(s.Context(), key)
+					return err
+				}))
+			}
+			s.a.locked(func() {
+				s.holds(swamped && s.a.trials < reads/10 || !swamped && s.a.trials == reads, "swamped: %v, and %d reads came", swamped, s.a.trials)
+				s.a.onlySlow, s.a.readable = false, true
+			})
+			s.is(<-outcomes[reads/3], client.ErrRefused)
+			if swamped {
+				s.is(<-outcomes[reads-1], nil)
+			}
+			time.Sleep(limits.RequestTimeout)
+		})
+	}
+}
+
+func TestASwampedNodeThatAnswersSomeReadsInTimeGetsAll(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.locked(func() {
+			s.a.onlySlow, s.a.readable, s.a.hangs = true, true, true
+			s.a.cutCell, s.a.homes = 2, map[string]uint64{"dead": 2}
+		})
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			go func() { _, _ = s.client.Get(s.Context(), "dead/key") }()
+			began := time.Now()
+			_, err := s.client.Get(s.Context(), key)
+			s.holds(err == nil && time.Since(began) == 0, "a read took %v: %v", time.Since(began), err)
+		}
+		time.Sleep(limits.RequestTimeout)
+	})
 }

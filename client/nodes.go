@@ -48,6 +48,7 @@ type node struct {
 	// watch is that of the data connection.
 	watch   *silenceWatch
 	reports *reportPipe
+	reads   *turnstile
 }
 
 func (n *node) close() {
@@ -73,7 +74,7 @@ func (c *Client) node(addr string) (*node, error) {
 	if err := errors.Join(dataErr, controlErr); err != nil {
 		return nil, failf(ErrInvalid, "node address %q: %v", addr, err)
 	}
-	c.nodes[addr] = &node{addr: addr, data: data, control: control, watch: watch, reports: new(reportPipe)}
+	c.nodes[addr] = &node{addr: addr, data: data, control: control, watch: watch, reports: new(reportPipe), reads: newTurnstile()}
 	return c.nodes[addr], nil
 }
 

@@ -16,9 +16,16 @@ const mostHedges = 4
 // read is repeat for a call that changes nothing.
 func read[T any](ctx context.Context, c *Client, call func(context.Context, kestrelv1.OwnershipClient) (T, error)) (T, error) {
 	return askAround(ctx, c, func(ctx context.Context, find nodeFinder) (value T, err error) {
-		err = c.repeatAt(ctx, find, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
-			value, err = call(ctx, api)
-			return err
+		var at *node
+		note := func(ctx context.Context) (_ *node, err error) {
+			at, err = find(ctx)
+			return at, err
+		}
+		err = c.repeatAt(ctx, note, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+			return at.reads.pass(ctx, func() (err error) {
+				value, err = call(ctx, api)
+				return err
+			})
 		})
 		return value, err
 	})

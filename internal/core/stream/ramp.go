@@ -8,15 +8,15 @@ import (
 
 const (
 	// leastRamp is the weight that a ramp begins with. A read counts for as much, so one is then under way at a time.
-	leastRamp  = 48 << 10
+	leastRamp  = 96 << 10
 	readWeight = leastRamp
 	// A write from a backlog needs so many times the last answer's time left, since the next may be slower still.
 	answerMargin = 3
 )
 
 // ramp keeps a backlog of routine work at the node, where it costs nothing to drop, and away from a leader that is new or
-// starved. It allows little in flight, and each answer in good time adds as much as it frees: 48, 96, 192 KiB in three round
-// trips, and no limit after five. Control and first writes pass it.
+// starved. It allows little in flight, and each answer in good time adds as much as it frees: 96, 192, 384 KiB in three round
+// trips, and no limit after four. Control and first writes pass it.
 type ramp struct {
 	// limit is zero while there is none.
 	limit int
@@ -46,7 +46,7 @@ func (c *Caller) swamps(g *groupState, sentAt time.Time) bool {
 }
 
 // swampedBy is swamps for a frame. One that has come through the ramp gets twice the time: on a full machine an answer takes
-// seconds however little is asked. At 48 KiB in each 2 s, a site would save under its usual writes, and its backlog would never end.
+// seconds however little is asked. At 96 KiB in each 2 s, a site would save only its usual writes, and its backlog would never end.
 func (c *Caller) swampedBy(g *groupState, f *frame) bool {
 	if g.stream.ramp.limit > 0 {
 		return c.swamps(g, f.sentAt.Add(lapseAfter))
