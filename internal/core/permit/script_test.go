@@ -41,6 +41,7 @@ var (
 //	cell STATE              serves, leaderless or isolated
 //	lossy                   the node hears only every tenth answer of each sponsor until the next heal
 //	narrow                  the node's link drops large datagrams until the next heal
+//	leave                   the node begins to stop in order
 //	count                   prints the messages since the last count
 func TestScripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -164,6 +165,8 @@ func (s *stage) play(words []string) {
 		s.sponsors[words[1]].overflows = true
 	case "restart":
 		s.restart(words[1])
+	case "leave":
+		s.holder.Leave(s.now)
 	case "count":
 		s.tell("%d datagrams and %d touches", s.datagrams, s.touches)
 		s.datagrams, s.touches = 0, 0

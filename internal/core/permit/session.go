@@ -182,8 +182,8 @@ func (s *session) noteAnswers(now time.Duration) {
 		if echoed <= p.echoed {
 			continue
 		}
-		patience := min(period+patienceFactor*(now-p.echoedAt-period), mostPatience)
-		if p.echoed > 0 && patience >= s.patienceAt(now) && patience > s.ttl {
+		patience := patienceAfter(now-p.echoedAt, s.ttl)
+		if p.echoed > 0 && patience > 0 && patience >= s.patienceAt(now) {
 			s.patience = patience
 			s.patientUntil = now + permitTime
 		}

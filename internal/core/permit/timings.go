@@ -83,6 +83,15 @@ func lengthFor(ttl time.Duration) time.Duration { return max(permitTime, ttl+tou
 // intervalFor is how often a permit is renewed, so that it always has a whole TTL left.
 func intervalFor(ttl time.Duration) time.Duration { return min(touchEvery, lengthFor(ttl)-ttl) }
 
+// patienceAfter is the silence that a gap between two renewals earns, or zero if the TTL covers that.
+func patienceAfter(gap, ttl time.Duration) time.Duration {
+	patience := min(period+patienceFactor*(gap-period), mostPatience)
+	if patience <= ttl {
+		return 0
+	}
+	return patience
+}
+
 // unsupportedAfter is how long two sponsors may be silent before their node asks for a permit that names none.
 func unsupportedAfter(ttl time.Duration) time.Duration { return min(ttl, blockedFor) * 2 / 5 }
 

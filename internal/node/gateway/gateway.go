@@ -52,6 +52,7 @@ type Renewals interface {
 	Hasten(session uint64)
 	Unfollow(session uint64, cell group.ID)
 	Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace, left time.Duration)
+	Leave()
 	UntilBeat() time.Duration
 	Trouble() permit.Trouble
 	Close(session uint64)
@@ -173,6 +174,7 @@ func (g *Server) Run(ctx context.Context) error {
 // Leave asks clients to carry their sessions to other nodes, and waits until they have done so and
 // their operations have ended, or until ctx ends.
 func (g *Server) Leave(ctx context.Context) {
+	g.config.Renewals.Leave()
 	g.leave()
 	for ctx.Err() == nil {
 		waiting := g.busy.Load() > 0

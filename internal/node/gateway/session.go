@@ -186,14 +186,15 @@ func (s *session) live(now time.Time) bool {
 	return !s.closed && !s.guest.Load() && now.Sub(s.renewedAt) < liveFor
 }
 
-// dismiss has the client told that the node is stopping, and reports whether it has yet to hear.
+// dismiss has the client told that the node is stopping, and reports whether it has yet to move. It renews
+// here until another node has taken it, which for a thousand sessions can take longer than their TTL.
 func (s *session) dismiss() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.dismissed {
 		s.keepAlive.Notify()
 	}
-	return !s.dismissed && s.live(time.Now())
+	return s.live(time.Now())
 }
 
 func (s *session) attachments() map[group.ID]uint64 {

@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -131,6 +133,43 @@ func TestSessionMovesOffANodeThatStops(t *testing.T) {
 	other := c.open(c.nodes["r1-s1"].addr, client.Controller{Name: "other"})
 	require.NoError(t, other.hold("west/a", "value").Handoff(c.ctx, "owner@r0-s1"))
 	require.Equal(t, "west/a", owner.awaitPush().Key())
+}
+
+func TestAStoppingNodeRenewsASessionUntilItHasMoved(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	opened, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Name: "owner"})
+	require.NoError(t, err)
+	left, sequence := make(chan struct{}), uint64(0)
+	renewedAt := time.Now()
+	// waits renews, and reports whether the node has yet to leave.
+	waits := func() bool {
+		select {
+		case <-left:
+			return false
+		default:
+		}
+		sequence++
+		renewedAt = time.Now()
+		_, err := api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: opened.Session, Sequence: sequence})
+		require.NoError(t, err)
+		return true
+	}
+	go func() {
+		defer close(left)
+		c.nodes["r0-s1"].Leave(c.ctx)
+	}()
+	beat := time.Tick(20 * time.Millisecond)
+	for range 10 {
+		<-beat
+		require.True(t, waits() || time.Since(renewedAt) > time.Second, "the node has left a session that renews")
+	}
+	_, err = api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Session: opened.Session, Name: "owner", Guest: true, Parting: true})
+	require.NoError(t, err)
+	for waits() {
+		<-beat
+	}
+	require.NoError(t, c.ctx.Err())
 }
 
 func TestWritesRideOutTheLeadersDeath(t *testing.T) {

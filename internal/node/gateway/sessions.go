@@ -225,7 +225,8 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 		held = s.connections
 	}
 	switch {
-	case g.leaving.Err() != nil:
+	// A parting session says that it has moved, and need not be waited for.
+	case g.leaving.Err() != nil && (s == nil || !request.Parting):
 		return nil, noSession("this node is stopping")
 	case s != nil && (s.who.name != who.name || s.who.token != who.token || !sameTerms(s.controller, controller)):
 		return nil, failure.Invalid("the session is open with another name, site, TTL, pool, failback or declines")

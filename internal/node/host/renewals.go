@@ -70,6 +70,9 @@ func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (ove
 	return overdue, grace, left
 }
 
+// Leave says that the node is stopping, and its sessions are about to move.
+func (r *Renewals) Leave() { r.holder.with(r.holder.core.Leave) }
+
 // UntilBeat is how long controllers should wait with their next renewals.
 func (r *Renewals) UntilBeat() time.Duration { return untilWallBeat(limits.RenewalPeriod) }
 
