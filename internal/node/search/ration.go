@@ -36,19 +36,22 @@ func (s *Service) ration(ctx context.Context) error {
 			return cost == 0 || s.rations.allow(sharer(ctx), cost, time.Now())
 		})
 	}
-	if s.rations.allow(sharer(ctx), 1, time.Now()) {
+	admit := func() bool {
+		if s.rations.allow(sharer(ctx), 1, time.Now()) {
+			return true
+		}
+		s.pressed.Store(true)
+		return rand.Float64() >= math.Float64frombits(s.strain.Load())
+	}
+	if admit() {
 		return nil
 	}
-	s.pressed.Store(true)
-	if rand.Float64() >= math.Float64frombits(s.strain.Load()) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, rationWait)
+	soon, cancel := context.WithTimeout(ctx, rationWait)
 	defer cancel()
-	if s.rations.wait(ctx, sharer(ctx)) != nil {
-		return errStrained
+	if s.rations.wait(soon, sharer(ctx)) == nil {
+		return nil
 	}
-	return nil
+	return s.postponed.await(ctx, admit)
 }
 
 // strainedCost is how many rations a query takes while search is shed, and otherwise zero. A scheduler gives a node with
