@@ -141,6 +141,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Operating a fleet
 
 - [Rolling upgrades](rolling-upgrades.md): one format that an operator turns on.
+- [Old formats](old-formats.md): why a cell must still apply the entries of three releases.
 - [Evacuating a region](evacuation.md): moving each record once.
 - [An image, manifests and a dashboard](containers.md): where Kubernetes' habits are wrong for a node.
 - [Telling operators what happened](failover-history.md): the cells' record of failovers.
@@ -149,6 +150,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Testing and reviews
 
 - [The layout of the node](layout-of-the-node.md): what left the gateway and the host, and what could not.
+- [The parts of a replica](parts-of-a-replica.md): six packages, one meaning for each word, and the proof that nothing changed.
 - [What the simulator found](simulator.md): its bugs and blind spots.
 - [Checking millions of operations without a search](history-checker.md): how drills judge a history.
 - [The test network](test-network.md): namespaces with real delay and loss.

@@ -1,5 +1,5 @@
 /*
- * Coming back: internal/core/replica/replica.go (New), recovery.go and runs.go.
+ * Coming back: internal/core/replica/start.go (New), recovery.go and lineage/runs.go.
  *
  * N sites, and terms up to TERMS. Each leader appends one entry. Site 1 starts as the leader of term 1,
  * with its entry not yet replicated. A vote, pledge or acknowledgement stays with its receiver, who may
@@ -12,7 +12,7 @@
  * A site in REBOOTS may reboot at any time. It then has a new identity: it has no seat, so no vote or
  * acknowledgement of its counts, though it may take the log as a learner. For the one site in RESEATED,
  * a leader may then append the entry that swaps the new identity in. Once that is committed, the site counts
- * in both halves of the joint membership, as in internal/core/replica/twins.go: it simply has its seat again.
+ * in both halves of the joint membership, as in internal/core/replica/members/twins.go: it simply has its seat again.
  *
  * These are sets of sites. STANDS, of the first five, may stand for leader. WIPED may come back with an empty disk.
  * ROLLED may come back with the first image of their disks or, if it is one site of fewer than five,

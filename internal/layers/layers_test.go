@@ -33,6 +33,11 @@ var rules = []struct {
 		forbidden: `net(/.*)?|os(/.*)?|syscall|sync(/.*)?|crypto/rand|google\.golang\.org/grpc.*|github\.com/cockroachdb/pebble.*|internal/(server|node|control|net|process|disk|cli|lab)(/.*)?`,
 	},
 	{
+		name:      "a replica's parts know neither the replica nor its state machines",
+		packages:  `internal/core/replica/.*`,
+		forbidden: `internal/core/(replica|cell|lease|directory|permit)`,
+	},
+	{
 		name:      "what control and node share lies below both",
 		packages:  `internal/(net|process|disk|config|shared|wire)(/.*)?`,
 		forbidden: `internal/(node|control|server)(/.*)?`,

@@ -14,11 +14,16 @@
 // A replica whose disk is not proven current takes a new identity, which no membership names, so
 // to Raft its former self has crashed for good. The leader adds it as a learner and swaps it in.
 // When too few replicas have proof to elect a leader, they hold a recovery election instead (see recovery.go).
-// Proof holds only until the site has run without it, here or on another machine (see runs.go).
+// Proof holds only until the site has run without it, here or on another machine (see package lineage).
 //
 // # What is saved
 //
 // The log and the identity are synced before any message that depends on them. The state machine
 // reaches the disk later, in checkpoints, which lets it write a hot key once for many changes; a
 // restart replays the log from the last checkpoint.
+//
+// # Parts
+//
+// This package drives Raft, runs the elections and takes the checkpoints. The rest is in the packages below it, which know
+// nothing of it: detector, members, raftlog, replication, lineage and serving.
 package replica

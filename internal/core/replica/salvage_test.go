@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/core/replica/members"
 )
 
 // witness notes the changes of voters that it is told of.
@@ -22,8 +24,8 @@ func TestSalvageReplaysChangesOfVoters(t *testing.T) {
 	r.machine = machine
 	term, last := r.log.Last()
 	for i, step := range []*raftpb.ConfChangeV2{
-		{Changes: change(raftpb.ConfChangeAddLearnerNode, 2)},
-		{Changes: change(raftpb.ConfChangeAddNode, 2), Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()},
+		{Changes: members.Change(raftpb.ConfChangeAddLearnerNode, 2)},
+		{Changes: members.Change(raftpb.ConfChangeAddNode, 2), Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()},
 		{},
 	} {
 		data, err := proto.Marshal(step)

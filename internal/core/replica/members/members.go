@@ -1,4 +1,4 @@
-// Package members answers questions about one membership of a Raft group: who votes, in which rank, and who makes a majority.
+// Package members answers questions about one membership of a Raft group: who votes, in which rank, who makes a majority, and which change should come next.
 //
 // # Guarantees
 //

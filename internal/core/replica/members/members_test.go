@@ -3,6 +3,7 @@ package members
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,5 +73,29 @@ func TestEveryRecoveryQuorumHasAnIntactCopyOfEachCommit(t *testing.T) {
 			}
 		}
 		require.Positive(t, quorums)
+	}
+}
+
+// Sites 1 and 4 share a region, and each other has its own.
+func TestANewcomerReplacesTheVoterOfItsRegionIfAMajorityStaysSound(t *testing.T) {
+	m := setOf([]uint64{2, 1, 3}, nil).Membership
+	m.Members = append(m.Members, &wire.Member{Replica: 4, Site: "4"})
+	m.Learners = []uint64{4}
+	m.Desired = &wire.DesiredVoters{Sites: []string{"3", "4", "5"}}
+	plan := Planner{
+		Set: New(m), Leader: "3", Sound: among(1, 2, 3, 4), Promotable: func(uint64) bool { return true },
+		SameRegion: func(a, b string) bool { return a == b || a+b == "14" || a+b == "41" },
+	}
+	next := plan.Moves()
+	require.Equal(t, []uint64{2, 3, 4}, next.Voters)
+	require.True(t, plan.Prudent(next))
+	plan.Sound = among(1, 3)
+	require.False(t, plan.Prudent(next))
+}
+
+func TestOneVoterIsBenchedOnlyIfTwoOfFiveAreSilent(t *testing.T) {
+	for silent, left := range map[string][]uint64{"2": {1, 2, 3, 4, 5}, "24": {1, 2, 3, 5}} {
+		plan := Planner{Set: setOf([]uint64{1, 2, 3, 4, 5}, nil), Silent: func(site string) bool { return strings.Contains(silent, site) }}
+		require.Equal(t, left, plan.Bench().Voters)
 	}
 }

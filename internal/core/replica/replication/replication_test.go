@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ func (s *site) SendBurst(to string, envelope *wire.Envelope)  { s.Send(to, envel
 func (s *site) SendQueued(to string, envelope *wire.Envelope) { s.Send(to, envelope) }
 func (s *site) Backlog(string) int                            { return s.backlog }
 func (*site) Leads() bool                                     { return true }
+func (*site) Busy(string) bool                                { return false }
+func (*site) Ignores(*raftpb.Message) bool                    { return false }
 func (*site) Abridges() bool                                  { return false }
 func (*site) CopiedIn(*wire.Entry) *Copied                    { return nil }
 func (*site) Distance(string) time.Duration                   { return 0 }
@@ -77,7 +80,7 @@ func TestAppendsLeaveTogetherOnceTheyAreDueAndTheLinkIsFree(t *testing.T) {
 	require.Equal(t, time.Second, o.Flush(inASecond))
 
 	sender.SetTime(time.Second)
-	leader.backlog = MaxBacklogBytes + 1
+	leader.backlog = math.MaxInt32
 	require.Less(t, o.Flush(inASecond), never)
 	require.Empty(t, leader.sent)
 	leader.backlog = 0

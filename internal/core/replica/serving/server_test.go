@@ -2,6 +2,7 @@ package serving
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,11 +12,12 @@ import (
 
 // rig is a replica, and a machine whose state is the index applied. Its news is one byte for each entry.
 type rig struct {
-	server            *Server
-	applied           uint64
-	leaving, backedUp bool
-	replies           []string
-	pushed            []byte
+	server  *Server
+	applied uint64
+	leaving bool
+	backlog int
+	replies []string
+	pushed  []byte
 }
 
 func newRig() *rig {
@@ -24,13 +26,12 @@ func newRig() *rig {
 	return r
 }
 
-func (r *rig) Applied() uint64      { return r.applied }
-func (*rig) Term() uint64           { return 1 }
-func (*rig) HasLeader() bool        { return true }
-func (r *rig) Leaving() bool        { return r.leaving }
-func (*rig) ShedsSubscribers() bool { return false }
-func (r *rig) BackedUp(string) bool { return r.backedUp }
-func (*rig) Settle(Caller)          {}
+func (r *rig) Applied() uint64    { return r.applied }
+func (*rig) Term() uint64         { return 1 }
+func (*rig) HasLeader() bool      { return true }
+func (r *rig) Leaving() bool      { return r.leaving }
+func (r *rig) Backlog(string) int { return r.backlog }
+func (*rig) Settle(Caller)        {}
 
 func (r *rig) Push(_ Caller, page, _ []byte) { r.pushed = append(r.pushed, page...) }
 
@@ -103,11 +104,11 @@ func TestPushesKeepToTheirCreditAndWaitForTheLink(t *testing.T) {
 	r.apply(6)
 	require.Equal(t, []byte{2, 3}, r.pushed)
 
-	r.backedUp = true
+	r.backlog = math.MaxInt32
 	r.server.Subscribe(Caller{ID: 1}, &wire.Request{Query: []byte{1}, Credit: 100})
 	r.apply(6)
 	require.Equal(t, []byte{2, 3}, r.pushed)
-	r.backedUp = false
+	r.backlog = 0
 	r.server.SetTime(backedUpPeriod)
 	r.apply(6)
 	require.Equal(t, []byte{2, 3, 4, 5, 6}, r.pushed)
