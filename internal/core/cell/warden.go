@@ -15,8 +15,10 @@ const (
 	heirsPerPool = 64
 	// An heir beside an owner that is cut off counts as so many tiers further off, and one whose own path is narrow as twice that.
 	slowTiers = 1 << 16
-	// At most this many deals are on their way through the log.
-	maxDeals = 16
+	// At most this many deals are on their way through the log. Records beyond them wait for the first writes of all the others.
+	maxDeals = 64
+	// Deals may find no heir for orphans, and are then repeated. So at most this many are tried at once.
+	maxOrphansDealt = 16 * lease.DealRecords
 	// A session has at most this many leases recalled at once, which makes planned moves gradual.
 	openRecalls = 128
 	// The log names this many of the sites whose owners expire together.
@@ -42,7 +44,7 @@ func (c *Cell) judge() bool {
 		due = held
 	}
 	if c.deals == 0 && (unsettled > 0 || orphans > 0 && c.now >= c.dealAt) {
-		due += unsettled + orphans
+		due += unsettled + min(orphans, maxOrphansDealt)
 	}
 	if due > 0 {
 		c.dealAt = c.now + dealRetry
