@@ -937,7 +937,9 @@ type Reply struct {
 	Crowding     uint32 `protobuf:"varint,81,opt,name=crowding,proto3" json:"crowding,omitempty"`
 	MostCrowding uint32 `protobuf:"varint,82,opt,name=most_crowding,json=mostCrowding,proto3" json:"most_crowding,omitempty"`
 	// To a subscriber in the successor region: the voters that would take its first writes after the loss of the leader's.
-	Survivors     []string `protobuf:"bytes,150,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	Survivors []string `protobuf:"bytes,150,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// With a page: the cell is too large for the leader's connections, so every first write should be copied to them.
+	CopyAll       bool `protobuf:"varint,159,opt,name=copy_all,json=copyAll,proto3" json:"copy_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1147,13 @@ func (x *Reply) GetSurvivors() []string {
 		return x.Survivors
 	}
 	return nil
+}
+
+func (x *Reply) GetCopyAll() bool {
+	if x != nil {
+		return x.CopyAll
+	}
+	return false
 }
 
 // DesiredVoters names the sites that should vote, the preferred leader first.
@@ -3475,7 +3484,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05vouch\x18( \x01(\bR\x05vouch\x12\x1c\n" +
 	"\tcopied_to\x18\x96\x01 \x03(\tR\bcopiedTo\x12 \n" +
 	"\vheader_room\x18\xf4\x03 \x01(\fR\n" +
-	"headerRoom\"\xa2\x06\n" +
+	"headerRoom\"\xbe\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3503,7 +3512,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"beat_in_us\x18P \x01(\x04R\bbeatInUs\x12\x1a\n" +
 	"\bcrowding\x18Q \x01(\rR\bcrowding\x12#\n" +
 	"\rmost_crowding\x18R \x01(\rR\fmostCrowding\x12\x1d\n" +
-	"\tsurvivors\x18\x96\x01 \x03(\tR\tsurvivors\"V\n" +
+	"\tsurvivors\x18\x96\x01 \x03(\tR\tsurvivors\x12\x1a\n" +
+	"\bcopy_all\x18\x9f\x01 \x01(\bR\acopyAll\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +

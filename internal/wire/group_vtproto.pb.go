@@ -715,6 +715,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyAll {
+		i--
+		if m.CopyAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Survivors) > 0 {
 		for iNdEx := len(m.Survivors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Survivors[iNdEx])
@@ -3303,6 +3315,9 @@ func (m *Reply) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CopyAll {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6450,6 +6465,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Survivors = append(m.Survivors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CopyAll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13703,6 +13738,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Survivors = append(m.Survivors, stringValue)
 			iNdEx = postIndex
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CopyAll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,10 +79,10 @@ func (c *Caller) copiedTo(g *groupState, f *frame) (sites []string) {
 }
 
 // windowAllows reports whether copies would still leave for a site at once. One of three heirs has megabytes,
-// for which the leader's connection is the warmer.
+// for which the leader's connection is the warmer, unless all heirs together have more than that can take.
 func (c *Caller) windowAllows(g *groupState, site string) bool {
 	roundTrip := c.Surroundings.RoundTrip(site)
-	return roundTrip == 0 || g.copiedBytes <= PreparedBytes*(1+2*int(c.now.Sub(g.copiedSince)/roundTrip))
+	return roundTrip == 0 || g.copyAll || g.copiedBytes <= PreparedBytes*(1+2*int(c.now.Sub(g.copiedSince)/roundTrip))
 }
 
 // sendCopies follows a frame that has left, so no two commands are ever copied under one sequence number.

@@ -96,6 +96,8 @@ type groupState struct {
 	// It has had copiedBytes of those since copiedSince.
 	copiedBytes int
 	copiedSince time.Time
+	// copyAll is what the last page said.
+	copyAll bool
 
 	queue         queue
 	stream        stream
@@ -202,6 +204,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	}
 	if len(reply.Next) > 0 {
 		v.pushedAt = now
+		g.copyAll = reply.CopyAll
 	}
 	if reply.Status != nil && reply.Leader != "" {
 		v.heardLeaderAt = now.Add(-v.roundTrip / 2)
