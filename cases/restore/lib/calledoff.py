@@ -19,7 +19,7 @@ def called_off_move(fleet):
     need(choice, f"no cells fit: {voters}")
     a, b = choice
     home, near = groups[a]["homes"][0], groups[a]["leader"]
-    at, key = sorted(set(fleet.all) - voters[a] - voters[b])[-1], home + "/k"
+    at, key = sorted(set(fleet.sites) - voters[a] - voters[b])[-1], home + "/k"
     owner, fence = fleet.own(key, "--name", "old", "--pool", "p", "--ttl", "10s", at=near)
     fleet.json("put", key, "older-value", "--fence", fence, at=near)
     fleet.fill(f"{home}/bulk", 4, 100_000, at=near, pool="")
@@ -34,27 +34,27 @@ def called_off_move(fleet):
 
     hold_up(voters[a], voters[b])
     move = spawn(fleet.argv("admin", "move-home", home, b, "--timeout", "50s", at=at), stdout=sp.PIPE, stderr=sp.STDOUT, text=True)
-    need(until(20, lambda: home in fleet.groups(at=at).get(a, {}).get("moving_homes", []), .1), "the home was not frozen")
+    need(until(lambda: home in fleet.groups(at=at).get(a, {}).get("moving_homes", []), 20, .1), "the home was not frozen")
     if CONTROL:
         leader = fleet.groups(at=at)[b]["leader"]
     else:
         hold_up(voters[b], voters[b])
-        leader = until(8, lambda: next(filter(has_page, voters[b]), None), .02)
+        leader = until(lambda: next(filter(has_page, voters[b]), None), 8, .02)
         need(leader, "the page did not arrive")
         time.sleep(.1)
     followers = sorted(voters[b] - {leader})
     print(f"{home} is moving from {a} to {b}, whose leader {leader} crashes with {followers[:2]}")
-    fleet.kill([leader, *followers[:2]])
+    fleet.kill(leader, *followers[:2])
     need(not any(map(has_page, followers)), "a follower has the page")
     fleet.heal()
     time.sleep(11)
-    fleet.start(followers[:2])
+    fleet.start(*followers[:2])
     outcome = move.communicate()[0].strip()
     print("move-home:", outcome)
     need("called off" in outcome, "the move was not called off")
-    need(until(15, lambda: fleet.run("put", key, "saved-value", "--fence", fence, at=near)[0] == 0), "the owner has lost its lease")
+    need(until(lambda: fleet.run("put", key, "saved-value", "--fence", fence, at=near)[0] == 0, 15), "the owner has lost its lease")
 
-    others = [s for s in fleet.all if s != leader and os.path.isdir(folder(s))]
+    others = [s for s in fleet.sites if s != leader and os.path.isdir(folder(s))]
     fleet.ruin(b, others)
-    fleet.start([leader])
+    fleet.start(leader)
     return types.SimpleNamespace(a=a, b=b, key=key, owner=owner, fence=fence, near=near, at=at, voters=sorted(voters[a]))
