@@ -82,6 +82,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Permits and the new cells on separate machines](fleets-with-permits.md): the runs of 0.6.0 across machines.
 - [Ten controllers a site, with scattered records](many-controllers.md): a more realistic load.
 - [Ten times the controllers and records](grown-fleet.md): what grows with them.
+- [The slowest survivor sets the pace](the-slowest-survivor.md): why the grown fleet failed over slowly.
 
 ## Voters and homes
 
