@@ -53,7 +53,10 @@ def area(file: str, **habits: Any) -> str:
 
 
 @atexit.register
-def _keep() -> None:
+def _tidy() -> None:
+    # A child that outlived the case could still print, and a case's last line is its figure.
+    for child in children:
+        child.kill()
     if folder := os.environ.get("KEEP"):
         bulky = shutil.ignore_patterns("data", "*-data*", "disks", "bin", "*.bin", "src-*")
         try:
@@ -65,7 +68,7 @@ def _keep() -> None:
 def _end(code: int, text: object, at_once: bool) -> NoReturn:
     print(text, flush=True)
     if at_once:
-        _keep()
+        _tidy()
         os._exit(code)
     sys.exit(code)
 

@@ -2,13 +2,12 @@
 from typing import Callable
 
 from wan import *
+from launcher import slow_syncs
 
 
 def slow_disk(f: Fleet, site: str, seconds: float) -> sp.Popen:
     """Every synced write of the node takes so much longer."""
-    calls = "pwrite64,fsync,fdatasync"
-    return sp.Popen(["strace", "-qq", "-f", "-o", "/dev/null", "-p", str(f.nodes[site].pid), "-e", f"trace={calls}",
-                     "-e", f"inject={calls}:delay_exit={int(seconds * 1e6)}"], stderr=sp.DEVNULL)
+    return sp.Popen([*slow_syncs(seconds), "-p", str(f.nodes[site].pid)], stderr=sp.DEVNULL)
 
 
 def narrow(f: Fleet, site: str, mbit: float, inward: bool = False, queue_ms: int = 100) -> None:
@@ -22,7 +21,7 @@ def narrow(f: Fleet, site: str, mbit: float, inward: bool = False, queue_ms: int
 
 def lengthen(f: Fleet, site: str, ms: int) -> None:
     """The link of a site adds so much each way, also within its region, and loses nothing."""
-    print(f"{list(f.ip).index(site)}:{ms}", file=f.wide.stdin, flush=True)
+    f.line.lengthen(f.ip[site] + "/24", ms)
     for n, other in enumerate(f.ip):
         sh(f"ip rule add pref 50 iif v{n} to {'10.0.0.0/8' if other == site else f.ip[site]} lookup 7")
 

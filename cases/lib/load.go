@@ -39,6 +39,11 @@ var settings struct {
 	Patient            bool
 	// Anchor gives every client the address of a site that is never retired. Force lets some revokes be forced.
 	Anchor, Force bool
+	// A reader pauses for up to ReadMs, and Revokes of its 100 steps are revokes. Its widest list is of the prefix ListAll.
+	ReadMs, Revokes int
+	ListAll         string
+	// Each home has so many Watches of all its records. A controller that cannot open a session tries again after ReopenMs.
+	Watches, ReopenMs int
 	// Faults lets controllers crash and their connections stall. PaceMs is the mean pause between a lease's writes.
 	Faults                   bool
 	PaceMs, Keys, LargeBytes int
@@ -424,7 +429,7 @@ func run(slot int, site, pool string) {
 		s, err := c.client.Open(background, terms)
 		if err != nil {
 			c.client.Close()
-			nap(time.Second)
+			nap(time.Duration(settings.ReopenMs) * time.Millisecond)
 			continue
 		}
 		c.session.Store(s)
@@ -485,16 +490,16 @@ func list(c *client.Client, op, prefix string) {
 
 func read(site string) {
 	c := dialAs(settings.Operator, site, &wire{})
-	for nap(ms(100)) {
+	for nap(ms(settings.ReadMs)) {
 		key, start := someKey(pick([]string{"c", "c", "p", "b"})), now()
-		switch roll(100) {
-		case 0, 1, 2:
+		switch step := roll(100); {
+		case step < 3:
 			list(c, "list", strings.Join(strings.Split(key, "/")[:2], "/")+"/")
-		case 3:
+		case step == 3:
 			if roll(5) == 0 {
-				list(c, "list", "")
+				list(c, "list", settings.ListAll)
 			}
-		case 4, 5:
+		case step < 4+settings.Revokes:
 			force := settings.Force && family(key) != "b" && roll(2) == 0
 			done("revoke", start, c.Revoke(background, key, force), row{"k": key, "force": force})
 		default:
@@ -527,6 +532,7 @@ func watch(site, prefix string) {
 }
 
 func main() {
+	settings.ReadMs, settings.Revokes, settings.Watches, settings.ReopenMs = 100, 2, 1, 1000
 	if err := json.Unmarshal([]byte(os.Args[1]), &settings); err != nil {
 		panic(err)
 	}
@@ -546,7 +552,9 @@ func main() {
 		if i < 3 {
 			busy.Go(func() { run(len(settings.Sites)+i, pick(settings.Sites), "") })
 		}
-		go watch(pick(settings.Sites), home+"/")
+		for range settings.Watches {
+			go watch(pick(settings.Sites), home+"/")
+		}
 		go watch(pick(settings.Sites), home+"/c/1")
 	}
 	// Each line of input is a note of a fault, and the last says that all have healed.

@@ -15,7 +15,8 @@ KNOWN = {
 }
 
 
-def check(path):
+def check(path, outsiders=False):
+    """With outsiders, the history also has forced revokes, deletes by the fence alone, and Python's controllers."""
     """Returns the breaches by rule, and counts of what was checked."""
     bad, by = defaultdict(list), defaultdict(list)
     for line in open(path):
@@ -248,9 +249,9 @@ def check(path):
     # One believer: nobody believes in a lease once anyone has seen a later one.
     fences = {key: sorted(known) for key, known in first_seen.items()}
     for row in by["believed"]:
-        if any(d["f"] == row["f"] and d["n"] == 0 for d in deletes[row["k"]]):
+        if outsiders and any(d["f"] == row["f"] and d["n"] == 0 for d in deletes[row["k"]]):
             continue  # Ended from outside.
-        if any(r["k"] == row["k"] and r.get("force") and first_seen[r["k"]].get(row["f"], 0) - 9 < r["e"] and r["s"] < row["e"] for r in by["revoke"]):
+        if outsiders and any(r["k"] == row["k"] and r.get("force") and first_seen[r["k"]].get(row["f"], 0) - 9 < r["e"] and r["s"] < row["e"] for r in by["revoke"]):
             continue
         later = fences.get(row["k"], [])
         for fence in later[bisect.bisect_right(later, row["f"]):][:3]:
@@ -308,7 +309,7 @@ def check(path):
         held, records = {(l["k"], l["f"]): l for l in leases["held"]}, {(r["k"], r["f"]): r for r in final["records"]}
         looks.append({
             **{("record held for a session that has no lease", at): r for at, r in records.items() if r["o"] and at not in held},
-            **{("place in a queue that nobody waits for", at): r for at, r in records.items() if any(not name.startswith("py") for name in r["q"] or ())},  # Python cannot give up a wait.
+            **{("place in a queue that nobody waits for", at): r for at, r in records.items() if any(not (outsiders and name.startswith("py")) for name in r["q"] or ())},  # Python cannot give up a wait.
             **{("record without an heir", at): r for at, r in records.items() if not r["o"] and (r["pool"] or at[0].split("/")[1] in "pb")},
             **{("lease that the cell has ended", at): l for at, l in held.items() if not records.get(at, {}).get("o")},
             **{("lease does not resume", at): l for at, l in held.items() if l["state"] != "<nil>" and l["c"] not in hasty},
@@ -319,9 +320,9 @@ def check(path):
     return bad, stats
 
 
-def report(path, strict=False):
+def report(path, strict=False, outsiders=False):
     """Prints what it found, and returns the number of breaches that count."""
-    bad, stats = check(path)
+    bad, stats = check(path, outsiders)
     print(", ".join(f"{what}: {count}" for what, count in sorted(stats.items())))
     for rule, found in sorted(bad.items()):
         print(f"{'known' if rule in KNOWN else 'BREACH'}: {rule}: {len(found)}")
