@@ -9,6 +9,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Permits and sponsors](permits.md): today's design, and its comparison with the relays.
 - [A sponsor allows all what several have survived](patience-of-the-crowd.md): how a full machine stopped evicting healthy owners.
 - [Time for work on a lossy way](lossy-ways.md): ending an owner that heavy loss lets renew but not write.
+- [Where the 15 s go](budget-of-a-failover.md): the budget of a failover, and what had overdrawn it.
 - [An owner that can get no write through is unreachable](proof-of-liveness.md): why heartbeats alone are not life.
 - [A crash is proved by a name that the kernel frees](proof-of-a-crash.md): failing over without waiting for the TTL.
 - [The default TTL](ttl.md): why it is 1.7 s.

@@ -81,7 +81,7 @@ A node that hears almost nothing cannot tell loss from one outage for the first 
 Over other seeds that made about 1 owner in 1,000 late at 60% loss, once by 6 s, and 1 in 15 of those with such writes on links that are down for 3 s in every 4. A touch overtakes only a write that has yet to leave its node, or is sent again.
 
 `blips-evict-long-ttls` is not cured. On shared cores it failed 2 runs of 5 with the last two changes, and none of 5 without. Both only give more time, so we take that for chance, but have not shown it.
-Owners were ended after 6 to 11 s without a write. We tried the table's third row for it, which is `experiments/time-from-last-write.patch`, but with 13 cases on three cores.
+Owners were ended after 6 to 11 s without a write. We tried the table's third row for it, which [went in later](budget-of-a-failover.md#evictions-under-blips), but with 13 cases on three cores.
 It then failed 5 of 6, and `stuttering-leader-excuses-lossy-owner` took 15.8 s. Those runs cannot tell the change from the crowding.
 
 Clients of 0.5.0 and Python's HTTP client pass no time on, so each of their moves still buys a trial. They bring no belief either.

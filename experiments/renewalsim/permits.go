@@ -17,7 +17,7 @@ const commitTime = 100 * time.Millisecond
 func (s *Site) startPermits() {
 	f := s.fleet
 	s.holder = permit.NewHolder(s, f.geography, f.random)
-	s.sponsor = permit.NewSponsor(s, f, f.random)
+	s.sponsor = permit.NewSponsor(s, f, func(string) string { return "" }, f.random)
 	for _, c := range s.controllers {
 		s.holder.Open(f.Now, c.session, limits.DefaultTTL, s.Name)
 		for _, cell := range s.follows {

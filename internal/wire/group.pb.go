@@ -1511,6 +1511,8 @@ type Heartbeat struct {
 	Full bool `protobuf:"varint,87,opt,name=full,proto3" json:"full,omitempty"`
 	// The sender has done its share of a failover's burst, and could do more.
 	Idle bool `protobuf:"varint,95,opt,name=idle,proto3" json:"idle,omitempty"`
+	// The sender leads, and reaches no majority without links that keep losing packets.
+	Lossy bool `protobuf:"varint,89,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// The sender's high-water mark of the receiver.
 	HighWater     *HighWater `protobuf:"bytes,90,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1851,6 +1853,13 @@ func (x *Heartbeat) GetFull() bool {
 func (x *Heartbeat) GetIdle() bool {
 	if x != nil {
 		return x.Idle
+	}
+	return false
+}
+
+func (x *Heartbeat) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
 	}
 	return false
 }
@@ -3558,7 +3567,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xb5\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xcb\n" +
 	"\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
@@ -3611,7 +3620,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tcommit_ms\x18U \x01(\rR\bcommitMs\x12\"\n" +
 	"\rled_slowly_ms\x18V \x01(\rR\vledSlowlyMs\x12\x12\n" +
 	"\x04full\x18W \x01(\bR\x04full\x12\x12\n" +
-	"\x04idle\x18_ \x01(\bR\x04idle\x126\n" +
+	"\x04idle\x18_ \x01(\bR\x04idle\x12\x14\n" +
+	"\x05lossy\x18Y \x01(\bR\x05lossy\x126\n" +
 	"\n" +
 	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterB\r\n" +
 	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +

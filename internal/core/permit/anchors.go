@@ -20,12 +20,12 @@ func (a *anchors) add(next anchor) {
 	*a = append(*a, next)
 }
 
-// best leaves out those that the cell may forget while a touch is on its way, unless there is no other.
+// best leaves out those that the cell may forget while a touch is on its way.
 func (a *anchors) best(now time.Duration) (anchor, bool) {
-	for len(*a) > 1 && now-(*a)[0].sentAt >= Longest {
+	for len(*a) > 0 && now-(*a)[0].sentAt >= anchorLasts {
 		*a = slices.Delete(*a, 0, 1)
 	}
-	if len(*a) == 0 || now-(*a)[0].sentAt >= 2*Longest {
+	if len(*a) == 0 {
 		return anchor{}, false
 	}
 	return (*a)[0], true

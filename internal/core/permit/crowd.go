@@ -16,6 +16,9 @@ type crowd struct {
 	gaps []gap
 }
 
+// So many nodes make a crowd. More gaps are kept, for when the longest are forgotten.
+const crowdNodes, keptGaps = 3, 16
+
 type gap struct {
 	node       string
 	length, at time.Duration
@@ -28,8 +31,7 @@ func (c *crowd) note(now time.Duration, node string, length time.Duration) {
 	}
 	c.gaps = append(c.gaps, gap{node, length, now})
 	slices.SortStableFunc(c.gaps, func(a, b gap) int { return cmp.Compare(b.length, a.length) })
-	// Some are spare, for when the longest are forgotten.
-	c.gaps = c.gaps[:min(len(c.gaps), longRun)]
+	c.gaps = c.gaps[:min(len(c.gaps), keptGaps)]
 }
 
 func (c *crowd) patienceAt(now time.Duration) time.Duration {
@@ -38,7 +40,7 @@ func (c *crowd) patienceAt(now time.Duration) time.Duration {
 		if now-g.at >= touchEvery {
 			continue
 		}
-		if count++; count == leastCrowd {
+		if count++; count == crowdNodes {
 			return min(period+crowdFactor*(g.length-period), mostPatience)
 		}
 	}

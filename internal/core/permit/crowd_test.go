@@ -17,6 +17,9 @@ type nowhere struct{}
 func (nowhere) ToVoter(string, *wire.Envelope)      {}
 func (nowhere) ToNode(string, *wire.RenewalMessage) {}
 
+// initial is the region of a site in these tests.
+func initial(site string) string { return site[:1] }
+
 func TestWhatSeveralNodesSurviveIsAllowedToAll(t *testing.T) {
 	const lastRenewal, stall = 10 * time.Second, 600 * time.Millisecond
 	usual := limits.DefaultTTL - mostHold
@@ -35,7 +38,7 @@ func TestWhatSeveralNodesSurviveIsAllowedToAll(t *testing.T) {
 		"programs renew seldom":     {nodes: 9, sessionsEach: 1, pace: time.Second, silence: usual},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sponsor := NewSponsor(nowhere{}, nil, rand.New(rand.NewPCG(1, 2)))
+			sponsor := NewSponsor(nowhere{}, nil, initial, rand.New(rand.NewPCG(1, 2)))
 			sequences := map[int]uint64{}
 			now := time.Duration(0)
 			renew := func(node string, session int) {

@@ -15,7 +15,7 @@ type lane struct {
 	// at is the place of the one in use, which has left the node unanswered since askedAt, or Never.
 	at                         int
 	askedAt, heardAt, probedAt time.Duration
-	lastAskedAt                time.Duration
+	lastAskedAt, lostAt        time.Duration
 	// cells are those whose permits may name its supports.
 	cells cellSet
 	width width
@@ -50,6 +50,7 @@ func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.Spo
 		l.heardAt = now
 		if answer.Lane == l.id && answer.Number <= l.sent {
 			if answer.Number > l.answered+1 {
+				l.lostAt = now
 				h.askAllUntil = now + lossCounts
 			}
 			l.count(answer.Number)
@@ -226,7 +227,7 @@ func (h *Holder) laneFor(origin string, post Post) *lane {
 		}
 	}
 	h.lanesMade++
-	made := &lane{id: h.lanesMade, run: longRun, post: post, candidates: candidates, askedAt: Never, heardAt: longAgo, share: 1}
+	made := &lane{id: h.lanesMade, run: longRun, post: post, candidates: candidates, askedAt: Never, heardAt: longAgo, lostAt: longAgo, share: 1}
 	h.lanes = append(h.lanes, made)
 	return made
 }
@@ -244,9 +245,15 @@ func (s *session) backingFor(l *lane) *backing {
 
 // sendRenewals sends each sponsor the renewals that are due.
 func (h *Holder) sendRenewals(now time.Duration) {
+	// A node that wakes has yet to read what its sponsors answered meanwhile. It judges them at its next renewals.
+	resumes := now-h.sentAt > 2*period+gather
+	judges := !resumes || h.resumed
+	h.resumed = resumes
 	for _, s := range h.sessions {
 		for _, p := range s.panels {
-			p.assess(now, s.ttl)
+			if judges {
+				p.assess(now, s.ttl)
+			}
 		}
 		if s.troubled() {
 			s.rouse()

@@ -26,9 +26,10 @@ type link struct {
 	sentAt, answeredAt time.Duration
 	// On a lossy way it asks for no time beyond workBy, which only a sign of work puts off.
 	workBy time.Duration
+	// overtook says that its last touch passed a write that has been waiting since before a loss.
+	overtook bool
 	// arrivedAt is when the session came from another node, or Never. It has been confirmed without a break since believedSince.
 	arrivedAt, believedSince time.Duration
-	anchors                  anchors
 	// plannedAt is since when it has held or awaited leases, or Never.
 	plannedAt time.Duration
 	// pause is how long to leave after a touch. It grows while they bring no permit.
@@ -113,7 +114,8 @@ func (l *link) prune(now time.Duration) {
 	}
 }
 
-func (l *link) lossy() bool { return l.panel != nil && l.panel.lossy }
+// lossy needs no second loss once a touch has overtaken a write. Links that flap look like one outage at first.
+func (l *link) lossy() bool { return l.panel != nil && (l.panel.lossy || l.overtook) }
 
 // earned is when a permit must end, by what the controller has said. A guest's writes take another way than its touches.
 func (l *link) earned() time.Duration {
@@ -129,7 +131,7 @@ func (l *link) earned() time.Duration {
 func (l *link) shown(now time.Duration) time.Duration {
 	ttl := l.session.ttl
 	switch {
-	case l.lossy() && l.arrivedAt != Never && len(l.anchors) == 0:
+	case l.lossy() && l.arrivedAt != Never && len(l.cell.anchors) == 0:
 		// The cell cannot date a first touch, which may be seconds on its way.
 		return now
 	case l.lossy() && min(l.arrivedAt, l.answeredAt) != Never:
@@ -255,22 +257,25 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 // An owner gives up its writes when it falls into doubt or moves. On a lossy way, late answers could so revive it for ever,
 // and it would see no write saved. There a session must have worked: it has believed since before anything that now waits
 // was sent, and so has had its earlier writes answered. If the wait began at 0 s, it may ask for up to 11 s.
+// If its writes have waited only since 4 s, however slow the touch was, it may ask for up to 14 s.
 //
 // One that has too little left to believe can show no work. A prompt answer will do for that once the way mends.
-func (l *link) answered(now time.Duration, asked *held, index uint64) {
+func (l *link) answered(now time.Duration, asked *held, unwritten time.Duration, index uint64) {
 	s := l.session
 	isNew := l.answeredAt == Never && l.arrivedAt == Never
 	worked := l.believes(now) && l.believedSince+period < asked.since
 	switch {
 	case s.guest:
 		l.workBy = min(asked.since+trialTime, s.broughtBy)
-	case worked || !l.lossy() || l.panel.mends(now) && now-asked.since < touchGap:
+	case worked && l.lossy():
+		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl), now-unwritten+permitTime)
+	case !l.lossy() || l.panel.mends(now) && now-asked.since < touchGap:
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
 	case isNew || l.outlives(asked.sentAt):
 		l.workBy = max(l.workBy, now+permitTime-touchEvery)
 	}
 	l.answeredAt = now
-	l.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt})
+	l.cell.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt})
 }
 
 // outlives reports whether the cell would have ended the session by some time, unless it was down itself.

@@ -129,30 +129,23 @@ func worstOf(t *testing.T, w weather) (worst time.Duration) {
 	return worst
 }
 
-var (
-	badWeathers   = []weather{{loss: 0.2}, {loss: 0.3}, {loss: 0.4}, {loss: 0.02, down: 2 * time.Second}}
-	worstWeathers = []weather{{loss: 0.6}, {loss: 0.02, down: 3 * time.Second}}
-)
+var weathers = []weather{{loss: 0.2}, {loss: 0.3}, {loss: 0.4}, {loss: 0.6}, {loss: 0.02, down: 2 * time.Second}, {loss: 0.02, down: 3 * time.Second}}
 
 func TestAnOwnerOnALossyWayWritesOrGoes(t *testing.T) {
-	for _, w := range slices.Concat(badWeathers, worstWeathers) {
+	for _, w := range weathers {
 		require.Less(t, worstOf(t, w), 15*time.Second)
-	}
-	for _, w := range badWeathers {
 		w.large = true
 		require.Less(t, worstOf(t, w), 15*time.Second)
 	}
 }
 
-// A known issue. At first a node takes such loss for one outage, and a write that its touches overtake for a busy cell's.
-func TestAnOwnerWhoseWritesAreOvertakenInTheWorstWeatherStillGoesLate(t *testing.T) {
-	worst := time.Duration(0)
-	for _, w := range worstWeathers {
-		w.large = true
-		worst = max(worst, worstOf(t, w))
+// A known issue. A node takes a write that its owner has given up for work, and a move made long after the time is up earns a trial.
+func TestOneOwnerInAThousandStillGoesLateInTheWorstWeather(t *testing.T) {
+	for seed, w := range map[uint64]weather{510: {loss: 0.6, large: true}, 749: {loss: 0.02, down: 2 * time.Second}} {
+		longest, _ := endure(t, seed, w)
+		require.Greater(t, longest, 15*time.Second, "the known issue is gone, unless -seeds 1000 finds it again")
+		require.Less(t, longest, 18*time.Second)
 	}
-	require.Greater(t, worst, 15*time.Second, "the known issue is gone")
-	require.Less(t, worst, 17*time.Second)
 }
 
 func TestALongTTLThatMovesOnALossyWayWorksOnTheBeliefThatItBrings(t *testing.T) {

@@ -132,7 +132,7 @@ func TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate(t *testing.T) {
 			r.SetTime(now, true, true)
 			for i, session := range sessions {
 				if now == 0 || i >= late && now%touchEvery == 0 {
-					r.Touch(session, &wire.Touch{Holder: 1}, &wire.Touch_Session{LastsMs: 10_000}, now)
+					r.Touch(session, &wire.Touch{Holder: 1, Number: uint64(now)}, &wire.Touch_Session{LastsMs: 10_000}, now)
 				}
 			}
 			if verdicts, _ := r.Judge(0); len(verdicts) > 0 {
@@ -206,7 +206,7 @@ func TestEveryMessageFitsADatagram(t *testing.T) {
 		holder.Renew(0, id, math.MaxUint64, Blockage{})
 	}
 	holder.Advance(0)
-	sponsor := NewSponsor(&r, roster{"voter"}, rand.New(rand.NewPCG(1, 1)))
+	sponsor := NewSponsor(&r, roster{"voter"}, initial, rand.New(rand.NewPCG(1, 1)))
 	sponsor.Receive(0, "node", r.last)
 	for now := sponsor.DueAt(); now != Never; {
 		now = sponsor.Advance(now, Input{})

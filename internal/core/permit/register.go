@@ -27,18 +27,16 @@ type Register struct {
 	// lateTouchAt is when a touch last came late. mostAreLate is as of the last judging.
 	lateTouchAt time.Duration
 	mostAreLate bool
+	// lateAfter is how long a touch may be overdue. A replica sees none until it is applied, which takes slow disks longer.
+	lateAfter time.Duration
 	// saves has, oldest first, when the recent entries with touches were logged.
 	saves []save
-	// served adds up the time for which the cell has been serving, which it has without a break since servingSince.
-	served, servingSince time.Duration
+	// served adds up the time for which the cell has been serving.
+	served  time.Duration
+	service service
 	// servedAt is when it last did.
 	servedAt time.Duration
 	serving  bool
-}
-
-type save struct {
-	index uint64
-	at    time.Duration
 }
 
 type entry struct {
@@ -46,8 +44,9 @@ type entry struct {
 	attachment, adoptedAt uint64
 	ttl, attachedAt       time.Duration
 	// permits has the newest last.
-	permits []saved
-	notices []notice
+	permits  []saved
+	notices  []notice
+	sendings []sending
 	// These stand for permits that this replica has not seen.
 	brought      []brought
 	assumedUntil time.Duration
@@ -119,7 +118,7 @@ const (
 
 // NewRegister returns an empty register.
 func NewRegister(now time.Duration) *Register {
-	return &Register{entries: map[lease.SessionID]*entry{}, now: now, servedAt: now, outOfTouchAt: longAgo, lateTouchAt: longAgo}
+	return &Register{entries: map[lease.SessionID]*entry{}, now: now, servedAt: now, outOfTouchAt: longAgo, lateTouchAt: longAgo, lateAfter: 2 * touchGap}
 }
 
 // SetTime comes before the calls of that time, which must have been read after their entries and messages came.
@@ -131,9 +130,6 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	if r.behind {
 		step /= behindShare
 	}
-	if !serving || !r.serving || now-r.now > step {
-		r.servingSince = now
-	}
 	r.now = now
 	if !inTouch {
 		r.outOfTouchAt = now
@@ -143,6 +139,7 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	}
 	// An outage is noticed up to 2 s late, so after a long one no earlier service counts.
 	if serving && !r.serving && now-r.servedAt >= settleTime {
+		r.service.restart()
 		for _, e := range r.order {
 			e.servedWhenDue = Never
 		}
@@ -151,6 +148,7 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 		r.servedAt = now
 	}
 	r.serving = serving
+	r.service.note(now, r.served)
 }
 
 // Copy brings the register up to date with all the cell's sessions, in the order of their IDs.
@@ -290,7 +288,7 @@ func (e *entry) expect(dueAt time.Duration) {
 func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.Touch_Session, loggedAt time.Duration) {
 	assert(loggedAt <= r.now, "an entry is logged before it is applied")
 	e := r.update(session)
-	sentBy := r.sentBy(session.Touched, part, loggedAt)
+	sentBy := e.byNumber(touch, r.byAnchor(session.Touched, part, loggedAt))
 	permit := saved{ends: sentBy + withDrift(milliseconds(part.LastsMs)), holder: touch.Holder, number: touch.Number}
 	if len(part.Supports) == sponsorCount {
 		permit.names = slices.Clone(part.Supports)
@@ -299,7 +297,7 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
 	e.add(permit)
 	e.narrow = part.Narrow
-	if loggedAt-max(e.touchedAt, e.attachedAt) > touchEvery+2*touchGap {
+	if loggedAt-max(e.touchedAt, e.attachedAt) > touchEvery+r.lateAfter {
 		r.lateTouchAt = r.now
 	}
 	if e.heardAt == longAgo && loggedAt > e.dueAt {
@@ -316,24 +314,6 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 		e.servedWhenHeard = r.served
 		e.provenUntil = r.now + max(lasts-trialTime, touchEvery+period)
 	}
-}
-
-// sentBy is a time by which the touch at a log index had left its node, so that a delay on the way buys it no time.
-// If the one before it was logged at 0 s and sent 3 s earlier, that is 3.1 s, even if this one comes at 8 s.
-func (r *Register) sentBy(index uint64, touch *wire.Touch_Session, loggedAt time.Duration) time.Duration {
-	for len(r.saves) > 0 && r.now-r.saves[0].at > 2*Longest {
-		r.saves = r.saves[1:]
-	}
-	if n := len(r.saves); n > 0 && r.saves[n-1].at >= loggedAt {
-		r.saves[n-1].index = index
-	} else {
-		r.saves = append(r.saves, save{index, loggedAt})
-	}
-	i, _ := slices.BinarySearchFunc(r.saves, touch.After, func(s save, index uint64) int { return cmp.Compare(s.index, index) })
-	if touch.After == 0 || i == len(r.saves) {
-		return loggedAt
-	}
-	return min(loggedAt, r.saves[i].at+withDrift(milliseconds(touch.AfterMs)))
 }
 
 // replace lets a permit with supports stand for the earlier ones of its node, which has confirmed nothing without
@@ -457,11 +437,12 @@ func (e *entry) missedSince(now time.Duration) time.Duration {
 // judged 3 s before its end. A touch that has come by then is ahead of the expiry in the log, and voids it.
 func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next time.Duration) {
 	next = Never
+	r.lateAfter = max(2*touchGap, commitTime)
 	r.judgeSelf()
 	early := min(max(commitTime-touchEvery, limits.MostEmbargo), LongestHold)
 	for _, e := range r.order {
-		if r.now >= e.dueAt {
-			e.servedWhenDue = min(e.servedWhenDue, r.served-(r.now-max(e.dueAt, r.servingSince)))
+		if r.now >= e.dueAt && e.servedWhenDue == Never {
+			e.servedWhenDue = r.service.by(e.dueAt, r.served)
 		}
 		// A touch is due at least settleTime before its permit ends, so most permits need not be read.
 		if at := e.dueAt + settleTime - early; len(e.notices) == 0 && r.now < min(e.dueAt, at) {
@@ -493,22 +474,24 @@ func (r *Register) DelaysTouches() bool { return r.mostAreLate || r.now-r.lateTo
 // judgeSelf counts the late sessions that their sponsors do not miss. If they are many, the fault is likely the cell's.
 // If none is in time there is no heir either, and service counts anew, for about a minute.
 func (r *Register) judgeSelf() {
-	late, timely := 0, 0
+	late, timely, allLate := 0, 0, true
 	for _, e := range r.order {
+		isLate := r.now > e.dueAt+r.lateAfter
+		allLate = allLate && isLate
 		switch {
 		case e.missedSince(r.now) != Never:
-		case r.now > e.dueAt+2*touchGap:
+		case isLate:
 			late++
 		default:
 			timely++
 		}
 	}
 	r.mostAreLate = late > timely
-	r.behind = r.Starved && late > max(timely, leastCrowd)
-	if timely > 0 || late <= leastCrowd {
+	r.behind = r.Starved && late > max(timely, fewLate)
+	if !allLate || late <= fewLate {
 		return
 	}
-	r.servingSince = r.now
+	r.service.restart()
 	for _, e := range r.order {
 		if r.now-e.dueAt < 6*permitTime {
 			e.servedWhenDue = Never
@@ -522,7 +505,7 @@ func (r *Register) hadItsChance(e *entry, withdrawn bool, commitTime time.Durati
 	sinceAnswer := r.served - e.servedWhenHeard
 	if !withdrawn {
 		served := r.served - e.servedWhenDue
-		return served >= settleTime && (sinceAnswer >= touchEvery || r.now-e.dueAt-served < touchEvery)
+		return served >= settleTime && (sinceAnswer >= 2*touchGap || r.now-e.dueAt-served < touchEvery)
 	}
 	// An election takes less than touchEvery and a slow commit. A cell that has been down for 5 s around the withdrawal was likely
 	// cut off itself, and waits for 2 s. A trial is under way by then, so no more is needed than any node takes to find a leader.

@@ -85,7 +85,7 @@ func (s *scatter) ToNode(site string, message *wire.RenewalMessage) {
 		return
 	}
 	if s.sponsors[site] == nil {
-		s.sponsors[site] = NewSponsor(s, roster{"voter"}, rand.New(rand.NewPCG(s.sequence, uint64(site[0]))))
+		s.sponsors[site] = NewSponsor(s, roster{"voter"}, initial, rand.New(rand.NewPCG(s.sequence, uint64(site[0]))))
 	}
 	s.answering = site
 	s.sponsors[site].Receive(s.now, "node", message.Sponsor)

@@ -30,7 +30,7 @@ func (s *Sponsor) retract(now time.Duration, old, next *support) {
 	}
 	next.formers = append(next.formers, old.formers[max(len(old.formers)+1-mostFormers, 0):]...)
 	next.formers = append(next.formers, former{old.number, now})
-	old.notices = repeats
+	old.notices = repeats + reminders
 	s.mistaken = append(s.mistaken, old)
 	s.dueAt = min(s.dueAt, now+noticeGap)
 }

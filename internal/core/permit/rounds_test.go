@@ -46,7 +46,7 @@ func TestNoRoundEndsABeliefThatAnotherGave(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		out := &earshot{register: NewRegister(0)}
 		e := out.register.update(lease.Session{ID: theSession, TTL: limits.DefaultTTL, Attachment: 1})
-		sponsors := []*Sponsor{NewSponsor(out, roster{"cell"}, random), NewSponsor(out, roster{"cell"}, random)}
+		sponsors := []*Sponsor{NewSponsor(out, roster{"cell"}, initial, random), NewSponsor(out, roster{"cell"}, initial, random)}
 		var cells cellSet
 		cells.add(theCell)
 		var arrivals agenda.Agenda[func(now time.Duration)]

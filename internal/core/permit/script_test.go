@@ -197,7 +197,7 @@ func (s *stage) start(ttl time.Duration) {
 func (s *stage) restart(name string) {
 	if name != "cell" {
 		made := &stagedSponsor{stage: s, name: name}
-		made.Sponsor = NewSponsor(made, s, s.random)
+		made.Sponsor = NewSponsor(made, s, initial, s.random)
 		s.sponsors[name] = made
 		return
 	}

@@ -152,6 +152,11 @@ func (p *panel) mends(now time.Duration) bool {
 	return sound >= 2
 }
 
+// failsForLoss reports whether the panel fails, and has lost a datagram since some time.
+func (p *panel) failsForLoss(since time.Duration) bool {
+	return p.failing && slices.ContainsFunc(p.backings[:], func(b *backing) bool { return b.lane.lostAt > since })
+}
+
 // assess says whether the panel can be relied on. With the default TTL it cannot after 0.7 s without an answer: a touch
 // then has 0.45 s to come before the withdrawals, and 0.65 s to be answered before the controller is in doubt.
 func (p *panel) assess(now, ttl time.Duration) {
@@ -183,7 +188,7 @@ func (s *session) noteAnswers(now time.Duration) {
 			continue
 		}
 		patience := patienceAfter(now-p.echoedAt, s.ttl)
-		if p.echoed > 0 && patience > 0 && patience >= s.patienceAt(now) {
+		if p.echoed > 0 && patience > 0 && !p.endsOutage(now) && patience >= s.patienceAt(now) {
 			s.patience = patience
 			s.patientUntil = now + permitTime
 		}
@@ -205,6 +210,12 @@ func (s *session) noteAnswers(now time.Duration) {
 			p.assess(now, s.ttl)
 		}
 	}
+}
+
+// endsOutage reports whether the gap before an answer lost packets, and was too long for any patience. That is no lateness.
+func (p *panel) endsOutage(now time.Duration) bool {
+	lostSome := func(b *backing) bool { return b.lane.run <= shortRun }
+	return now-p.echoedAt > mostPatience && slices.ContainsFunc(p.backings[:], lostSome)
 }
 
 func (s *session) patienceAt(now time.Duration) time.Duration {

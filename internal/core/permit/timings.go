@@ -28,6 +28,8 @@ const (
 	trialTime = 4 * time.Second
 	// A permit runs out only after its cell has served for settleTime while the next touch was due.
 	settleTime = 4 * time.Second
+	// A touch is dated by the quickest of this long before it. Under heavy loss that is one from before the loss.
+	anchorLasts = lossCounts
 
 	// A sponsor that is silent for replaceAfter, while two others answer, is replaced. It is then probed as often.
 	replaceAfter = 2 * time.Second
@@ -51,12 +53,12 @@ const (
 	patienceFactor, crowdFactor = 3, 8
 	// The hold is at most one part in holdShare of the TTL.
 	holdShare = 5
-	// A withdrawal is sent so many times.
-	repeats = 3
+	// A withdrawal is sent so many times at once, and then as a reminder once a touchGap.
+	repeats, reminders = 3, 5
 	// A replica adds one part in driftShare to a permit, for clocks whose rates differ.
 	driftShare = 32
-	// A cell that is behind has more than leastCrowd late sessions. One part in behindShare of its time counts as served.
-	leastCrowd, behindShare = 3, 8
+	// A cell that is behind has more than fewLate late sessions. One part in behindShare of its time counts as served.
+	fewLate, behindShare = 3, 8
 	// Each renewal counts for shareStep in a lane's share of answers. A panel fails below halfShare, until it is back at
 	// soundShare.
 	shareStep             = 1.0 / 8

@@ -24,6 +24,7 @@ type cell struct {
 	// askedAt is when the first touch since the last answer left, or Never.
 	askedAt   time.Duration
 	touchedAt time.Duration
+	anchors   anchors
 	// No touch is due before restsUntil, unless it is the cell's turn or the node's links are narrow.
 	restsUntil time.Duration
 	// roused says that one of its links has changed since they were last looked at.
@@ -110,7 +111,7 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	}
 	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow() || l.session.narrow}
 	l.toldNarrow = asked.Narrow
-	if best, found := l.anchors.best(now); found {
+	if best, found := l.cell.anchors.best(now); found {
 		asked.After = best.index
 		asked.AfterMs = uint32((now - best.sentAt + time.Millisecond).Milliseconds())
 	}
@@ -162,10 +163,13 @@ func (h *Holder) grant(now time.Duration, r request, answer *wire.Touched, i int
 	if answer.Attachments[i] != l.attachment {
 		l.reattach(answer.Attachments[i])
 	}
+	var unwritten time.Duration
 	if i < len(answer.UnwrittenMs) {
-		r.permit.since = min(r.permit.since, now-milliseconds(answer.UnwrittenMs[i]))
+		unwritten = milliseconds(answer.UnwrittenMs[i])
 	}
-	l.answered(now, r.permit, answer.Index)
+	r.permit.since = min(r.permit.since, now-unwritten)
+	l.overtook = unwritten > touchGap && l.panel != nil && l.panel.failsForLoss(now-unwritten)
+	l.answered(now, r.permit, unwritten, answer.Index)
 	l.newest = max(l.newest, answer.Newest[i])
 	l.barrier = max(l.barrier, answer.Barriers[i])
 	if l.attachment == 0 {

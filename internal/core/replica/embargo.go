@@ -13,17 +13,33 @@ import (
 // Each replica counts from when it first had the entry, which is no sooner than its proposer did.
 // Entries, checkpoints and replies have it in the fields hold_us and hold_id.
 type embargo struct {
-	from  uint64
-	until time.Duration
+	// entries has those whose embargoes may not have ended. All have by until.
+	entries []embargoed
+	until   time.Duration
 	// announced is the last end that the subscribers were told of.
 	announced time.Duration
 }
 
+type embargoed struct {
+	index uint64
+	until time.Duration
+}
+
 func (h *embargo) add(now time.Duration, index uint64, wait time.Duration) {
-	if now >= h.until || index < h.from {
-		h.from = index
-	}
+	h.entries = slices.DeleteFunc(h.entries, func(e embargoed) bool { return e.until <= now })
+	h.entries = append(h.entries, embargoed{index, now + wait})
 	h.until = max(h.until, now+wait)
+}
+
+// upTo is when the embargoes of the entries up to an index end. On slow disks a grant may be applied at 7 s, while an
+// expiry that was logged at 6 s with an embargo of 4 s has yet to be. The grant does not wait for that.
+func (h *embargo) upTo(index uint64) (until time.Duration) {
+	for _, e := range h.entries {
+		if e.index <= index {
+			until = max(until, e.until)
+		}
+	}
+	return until
 }
 
 // embargoCheckpoint covers the entries that a checkpoint stands for, and that the replica may never have seen.
@@ -34,14 +50,20 @@ func (r *Replica) embargoCheckpoint() {
 }
 
 func (r *Replica) noteEmbargo(reply *wire.Reply) {
-	if r.applied >= r.embargo.from && r.now < r.embargo.until {
-		r.describeEmbargo(reply)
+	until := r.embargo.upTo(r.applied)
+	if r.now >= until {
+		return
 	}
+	// The end that has been announced is worth a short wait.
+	if r.embargo.until-until <= limits.MostEmbargo {
+		until = r.embargo.until
+	}
+	r.describeEmbargo(reply, until)
 }
 
-func (r *Replica) describeEmbargo(reply *wire.Reply) {
-	reply.HoldUs = Microseconds(r.embargo.until - r.now)
-	reply.HoldId = r.origin + uint64(r.embargo.until)
+func (r *Replica) describeEmbargo(reply *wire.Reply, until time.Duration) {
+	reply.HoldUs = Microseconds(until - r.now)
+	reply.HoldId = r.origin + uint64(until)
 }
 
 // AnnounceEmbargo tells the subscribers' nodes when the embargo will end, while their connections are still empty. Pages of
@@ -61,7 +83,7 @@ func (r *Replica) AnnounceEmbargo() {
 	slices.Sort(sites)
 	for _, site := range slices.Compact(sites) {
 		notice := &wire.Reply{Group: uint64(r.Group)}
-		r.describeEmbargo(notice)
+		r.describeEmbargo(notice, h.until)
 		r.Network.Reply(site, PathRequest, notice)
 	}
 }

@@ -152,7 +152,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 	for _, home := range homes {
 		m.observe(l, home)
 	}
-	m.checkGrantsArrived()
+	m.checkGrantsArrived(l)
 	for _, c := range w.controllers {
 		m.checkBeliefs(c)
 	}

@@ -127,11 +127,15 @@ func (m *model) noteRevoke(l *ledger, revoke *wire.Revoke, before map[uint64]lea
 }
 
 // checkGrantsArrived runs after an entry. A handoff or an inheritance must reach its session although a move overtook it.
-func (m *model) checkGrantsArrived() {
+func (m *model) checkGrantsArrived(l *ledger) {
 	for _, op := range m.overtaken {
 		key := op.GetRelease().Key
 		if _, served := m.servedBy[homeOf(key)]; !served {
 			// The same entry froze the home again, so the model has not seen the outcome.
+			continue
+		}
+		if _, attached := l.state.Session(lease.SessionID(op.Session)); !attached {
+			// The same entry ended the session.
 			continue
 		}
 		m.w.counts.GrantsOvertaken++

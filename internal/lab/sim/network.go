@@ -88,6 +88,9 @@ func (n *network) delay(from, to *site) time.Duration {
 }
 
 func (n *network) lost(p packet) bool {
+	if loss := max(p.from.outwardLoss, p.to.inwardLoss); loss > 0 && p.from.region != p.to.region {
+		return n.w.chance(loss)
+	}
 	return p.from != p.to && (n.w.chance(n.w.loss) || n.storms > 0 && n.w.chance(0.4))
 }
 

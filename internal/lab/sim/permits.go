@@ -37,7 +37,7 @@ func (s *site) newPermits() *permits {
 	p.holder = permit.NewHolder(p, &permit.Layout{Roster: &s.roster, Topology: func() *topology.Topology { return fleet }}, random)
 	// The beat is by the wall clock, which is taken to be right when the node starts.
 	p.holder.SetBeat(-s.w.now)
-	p.sponsor = permit.NewSponsor(s, &s.roster, random)
+	p.sponsor = permit.NewSponsor(s, &s.roster, fleet.RegionOf, random)
 	return p
 }
 
@@ -83,9 +83,10 @@ func (p *permits) Confirm(session uint64, confirmations []*wire.Confirmation) {
 func (p *permits) receive(from string, message *wire.SponsorMessage) {
 	if message.Answer {
 		p.with(func(now time.Duration) { p.holder.Receive(now, from, message) })
-		return
+		p.sponsor.Hear(p.clock(), from)
+	} else {
+		p.sponsor.Receive(p.clock(), from, message)
 	}
-	p.sponsor.Receive(p.clock(), from, message)
 	p.armSponsor()
 }
 

@@ -34,6 +34,8 @@ type site struct {
 	bulkUntil time.Duration
 	// linkDelay is what the site's link adds to every message, each way.
 	linkDelay time.Duration
+	// So much of what it sends to other regions is lost, and of what they send to it.
+	outwardLoss, inwardLoss float64
 	// lateness is the least that the node finds its timers to have.
 	lateness time.Duration
 	// pagesBackUp has its connections for requests seem full.

@@ -117,7 +117,7 @@ func TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime(t *testing.T) {
 // A known issue. With stalls of 1.2 s an election takes up to 9 s, and a commit up to 3.4.
 func TestAtSomeMomentsAStarvedCellStillFailsOverLate(t *testing.T) {
 	await := knownLate(t, 5*time.Second)
-	for seed := range uint64(14) {
+	for seed := range uint64(50) {
 		for _, lost := range [][]string{{"A1"}, {"A1", "A2"}} {
 			scriptIn(t, plainShape(), seed+1, func(s scene) {
 				s.runFor(10*time.Second + time.Duration(seed)*200*time.Millisecond)

@@ -56,6 +56,7 @@ type Renewals interface {
 	UntilBeat() time.Duration
 	Trouble() permit.Trouble
 	Close(session uint64)
+	Abandon(session uint64)
 }
 
 // Config is what a Server needs from its node.

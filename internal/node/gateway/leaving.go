@@ -60,6 +60,9 @@ func (g *Server) closeSession(ctx context.Context, s *session, crashed bool) (er
 	}
 	successor := successorIn(s.holdings().cells())
 	held := s.holdings()
+	if crashed {
+		g.config.Renewals.Abandon(s.who.session)
+	}
 	g.forget(s)
 	g.changed.Notify()
 	for {

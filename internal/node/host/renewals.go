@@ -83,21 +83,26 @@ func (r *Renewals) Trouble() (trouble permit.Trouble) {
 }
 
 // Close stops renewing a session.
-func (r *Renewals) Close(session uint64) {
+func (r *Renewals) Close(session uint64) { r.end(session, r.holder.core.Close) }
+
+// Abandon is Close for a session that has died. Its sponsors will tell its cells.
+func (r *Renewals) Abandon(session uint64) { r.end(session, r.holder.core.Abandon) }
+
+func (r *Renewals) end(session uint64, how func(uint64)) {
 	r.holder.with(func(time.Duration) {
 		delete(r.holder.listeners, session)
 		delete(r.holder.behind, session)
-		r.holder.core.Close(session)
+		how(session)
 	})
 }
 
 func (r *Renewals) receive(from string, payload []byte) {
 	message := &wire.RenewalMessage{}
-	switch {
-	case message.UnmarshalVT(payload) != nil || message.Sponsor == nil:
-	case message.Sponsor.Answer:
-		r.holder.with(func(now time.Duration) { r.holder.core.Receive(now, from, message.Sponsor) })
-	default:
-		r.sponsor.receive(from, message.Sponsor)
+	if message.UnmarshalVT(payload) != nil || message.Sponsor == nil {
+		return
 	}
+	if message.Sponsor.Answer {
+		r.holder.with(func(now time.Duration) { r.holder.core.Receive(now, from, message.Sponsor) })
+	}
+	r.sponsor.receive(from, message.Sponsor)
 }

@@ -27,6 +27,8 @@ type Detector struct {
 	// leads says that the replica is Raft's leader, with or without a majority.
 	leads  bool
 	voters []string
+	// unheard has a bit for each of the last ticks of its lead at which it lacked a majority.
+	unheard uint32
 
 	peers  []*Peer
 	leader leader
@@ -47,7 +49,12 @@ func (d *Detector) SetTime(now time.Duration) { d.now = now }
 func (d *Detector) SetStrain(reading strain.Reading) { d.strain = reading }
 
 // SetLeads says whether the replica is Raft's leader.
-func (d *Detector) SetLeads(leads bool) { d.leads = leads }
+func (d *Detector) SetLeads(leads bool) {
+	d.leads = leads
+	if !leads {
+		d.unheard = 0
+	}
+}
 
 // SetVoters gives the sites with a vote. Each but the detector's own must have been added.
 func (d *Detector) SetVoters(sites []string) { d.voters = sites }

@@ -1,0 +1,49 @@
+package permit
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func TestOnlyARegionThatAloneIsSilentLosesItsPatience(t *testing.T) {
+	const lastRenewal = 5 * time.Second
+	for name, c := range map[string]struct {
+		renew, stop, answers string
+		gone                 bool
+	}{
+		"a region is dark":             {renew: "a1 b1 b2 b3 c1", stop: "b1 b2 b3", gone: true},
+		"the third region has answers": {renew: "a1 b1 b2 b3", stop: "b1 b2 b3", answers: "c1", gone: true},
+		"one of its nodes renews":      {renew: "a1 b1 b2 b3 b4 c1", stop: "b1 b2 b3"},
+		"only its controllers stall":   {renew: "a1 b1 b2 b3 c1", stop: "b1 b2 b3", answers: "b1"},
+		"two nodes are too few":        {renew: "a1 b1 b2 c1", stop: "b1 b2"},
+		"the whole backbone stalls":    {renew: "a1 b1 b2 b3 c1", stop: "b1 b2 b3 c1"},
+	} {
+		sponsor := NewSponsor(nowhere{}, nil, initial, rand.New(rand.NewPCG(1, 2)))
+		now := time.Duration(0)
+		for ; sponsor.Withdrawals == 0; now += 10 * time.Millisecond {
+			for i, node := range strings.Fields(c.renew) {
+				if now%period == 0 && (now <= lastRenewal || !strings.Contains(c.stop, node)) {
+					sponsor.Receive(now, node, &wire.SponsorMessage{
+						Sessions: []uint64{uint64(i)}, Sequences: []uint64{uint64(now/period) + 1},
+						TtlsMs: []uint32{1700}, PatienceMs: []uint32{6000}, Blocked: []bool{false},
+					})
+				}
+			}
+			if c.answers != "" && now%touchGap == 0 {
+				sponsor.Hear(now, c.answers)
+			}
+			sponsor.Advance(now, Input{})
+		}
+		if c.gone {
+			require.Less(t, now-lastRenewal, 2100*time.Millisecond, name)
+		} else {
+			require.Greater(t, now-lastRenewal, mostPatience-mostHold, name)
+		}
+	}
+}

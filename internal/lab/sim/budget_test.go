@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// These hold each part of a failover to its share of the 15 s. journal/budget-of-a-failover.md has the sums.
+
+// slowestOf plays a scene from some seeds, and returns the longest of the times that it gives.
+func slowestOf(t *testing.T, fleet shape, seeds uint64, play func(s scene) time.Duration) time.Duration {
+	var times []time.Duration
+	for seed := range seeds {
+		scriptIn(t, fleet, seed, func(s scene) { times = append(times, play(s)) })
+	}
+	slices.Sort(times)
+	t.Logf("the median took %v, and the slowest %v", times[len(times)/2], times[len(times)-3:])
+	return times[len(times)-1]
+}
+
+// longestLossyLead is how long a region keeps the lead while it loses some of what it sends, or of what comes to it.
+func longestLossyLead(t *testing.T, outward, inward float64) time.Duration {
+	return slowestOf(t, threeRegions(), 60, func(s scene) time.Duration {
+		s.owner("A2", 0)
+		s.runFor(s.between(8*time.Second, 11*time.Second))
+		for _, site := range s.region(0) {
+			site.outwardLoss, site.inwardLoss = outward, inward
+		}
+		return s.await(time.Minute, "a leader elsewhere", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
+	})
+}
+
+// A new leader may serve for 6 s before it blames anyone.
+const leaderWithin = 8500 * time.Millisecond
+
+func TestALossyRegionSoonLosesTheLead(t *testing.T) {
+	require.Less(t, longestLossyLead(t, 0.6, 0), leaderWithin)
+	require.Less(t, longestLossyLead(t, 0, 0.6), leaderWithin)
+}
+
+// A known issue. Such a leader hears few offers, and its neighbour hears nobody that should stand before it.
+func TestARegionThatHardlyHearsStillLeadsTooLongNowAndThen(t *testing.T) {
+	longest := longestLossyLead(t, 0, 0.9)
+	require.Greater(t, longest, leaderWithin, "the known issue is gone")
+	require.Less(t, longest, 20*time.Second)
+}
+
+func TestALeaderStaysWhenEveryLinkLosesALittle(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.runFor(10 * time.Second)
+		elections := s.counts.Elections
+		s.loss = 0.03
+		s.runFor(5 * time.Minute)
+		require.Equal(t, elections, s.counts.Elections)
+	})
+}
+
+// A replica sees a touch two syncs after it came, and the expiry takes two more. Its little pauses must add nothing.
+func TestOnSlowDisksAndBusyMachinesACutOwnerGoesInFourSyncs(t *testing.T) {
+	slowest := slowestOf(t, threeRegions(), 30, func(s scene) time.Duration {
+		s.owner("C2", limits.MaximumTTL)
+		waiter := s.waiter("B2")
+		waiter.acquire("a/2", true, "")
+		s.syncTime, s.steadySyncs = 3500*time.Millisecond, true
+		s.lag = 40 * time.Millisecond
+		s.runFor(s.between(12*time.Second, 19*time.Second))
+		s.clog(s.byName["C2"], time.Minute)
+		return s.await(time.Minute, "the waiter's turn", func() bool { return waiter.holds(key) })
+	})
+	require.Less(t, slowest, grantWithin)
+}
+
+// The blip swallows the withdrawals, or has the voters ignore them.
+func TestABlipAfterADeathDoesNotCostAWholePermit(t *testing.T) {
+	slowest := slowestOf(t, threeRegions(), 20, func(s scene) time.Duration {
+		owner, _ := s.owner("C2", 0)
+		waiter := s.waiter("B2")
+		s.runFor(s.between(8*time.Second, 11*time.Second))
+		owner.die()
+		s.after(s.between(0, 1400*time.Millisecond), func() {
+			for region := range s.regions {
+				s.after(1500*time.Millisecond, s.network.split(s.region(region), s.except(s.region(region)...)))
+			}
+		})
+		return s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+	})
+	require.Less(t, slowest, 7*time.Second)
+}
+
+// stallNowAndThen has every site but the voters' run a controller, and stall for up to 0.9 s every few seconds.
+func (s scene) stallNowAndThen() {
+	for _, site := range s.except(s.cell.voters()...) {
+		s.addController(site, &wire.Controller{Name: "bystander" + site.name, Pool: "other"}, 1)
+		var stall func()
+		stall = func() {
+			s.pauseSite(site, s.between(400*time.Millisecond, 900*time.Millisecond))
+			s.after(s.between(2*time.Second, 12*time.Second), stall)
+		}
+		s.after(s.between(0, 6*time.Second), stall)
+	}
+}
+
+func TestNodesThatStallBuyADarkRegionNoTime(t *testing.T) {
+	fleet := threeRegions()
+	fleet.sitesPerRegion = 8
+	slowest := slowestOf(t, fleet, 20, func(s scene) time.Duration {
+		s.owner("B7", 0)
+		waiter := s.waiter("C1")
+		s.stallNowAndThen()
+		s.runFor(s.between(12*time.Second, 15*time.Second))
+		s.network.split(s.region(1), s.except(s.region(1)...))
+		return s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+	})
+	require.Less(t, slowest, 3*time.Second)
+}
+
+func TestALongOutageBuysNoPatience(t *testing.T) {
+	slowest := slowestOf(t, threeRegions(), 5, func(s scene) time.Duration {
+		owner := s.addController(s.byName["C2"], &wire.Controller{Name: "owner", Pool: "other"}, 1)
+		s.runFor(3 * time.Second)
+		s.after(8*time.Second, s.network.split(s.region(2), s.except(s.region(2)...)))
+		s.runFor(9 * time.Second)
+		s.take(owner)
+		waiter := s.waiter("B2")
+		s.runFor(3 * time.Second)
+		owner.die()
+		return s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+	})
+	require.Less(t, slowest, 2500*time.Millisecond)
+}
