@@ -14,6 +14,8 @@ const preloadStep = 256
 type burst struct {
 	near   bool
 	overAt time.Duration
+	// records is how many the suspects hold.
+	records int
 	// suspects are those of the register's that held leases at the last review. A cell may have thousands of sessions, and few of these.
 	suspects []lease.SessionID
 	// prepared says that there is nothing to read ahead until the next.
@@ -22,6 +24,9 @@ type burst struct {
 
 // BurstNear reports whether an owner's records are likely to move in a moment.
 func (c *Cell) BurstNear() bool { return c.burst.near }
+
+// BurstBytes estimates the values that would move.
+func (c *Cell) BurstBytes() int { return c.burst.records * c.state.MeanValueBytes() }
 
 // suspectOwners visits the suspects that hold leases.
 func (c *Cell) suspectOwners(visit func(lease.Session) bool) {
@@ -35,6 +40,11 @@ func (c *Cell) suspectOwners(visit func(lease.Session) bool) {
 func (c *Cell) expectBurst() {
 	c.burst.suspects = slices.DeleteFunc(c.register.Suspects(c.burst.suspects[:0]), func(id lease.SessionID) bool { return !c.state.Holds(id) })
 	c.burst.prepared = false
+	c.burst.records = 0
+	c.suspectOwners(func(session lease.Session) bool {
+		c.burst.records += session.Held
+		return true
+	})
 	if c.burst.near = c.expiryNear(); c.burst.near {
 		c.burst.overAt = c.now + burstLasts
 	} else if c.now > c.burst.overAt && !c.Bursting() {

@@ -34,6 +34,9 @@ func (s *State) Use() replica.Use {
 	}
 }
 
+// MeanValueBytes is the mean size of the records' values.
+func (s *State) MeanValueBytes() int { return s.sizes.values / max(len(s.records), 1) }
+
 // Confine implements replica.Sized.
 func (s *State) Confine(allowed replica.Allowance) {
 	s.preloaded.lacks = max(maxPreloadedBytes-allowed.Preloaded, 0)
