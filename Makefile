@@ -33,9 +33,10 @@ generate:
 	protoc -I proto $(PLUGINS) $(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)
 	protoc $(PLUGINS) experiments/relays/wire/relays.proto
 
-# `make fixture RELEASE=0.6.0` writes a release's data folder and backup, which later releases' tests open.
+# `make fixture RELEASE=0.6.0` writes a release's data folder, backup and schema, which later releases' tests read.
 fixture:
 	go test ./internal/disk/store -count=1 -run '^TestReleasedFolderOpens$$' -new-fixture $(RELEASE)
+	go test ./internal/wire -count=1 -run '^TestReleasedFieldsKeepTheirMeaning$$' -new-fixture $(RELEASE)
 
 # The audit checks the promises from outside; see audit/README.md. It needs root, and three cores for each job.
 # Each run is a target: audit-NAME has the flags in AUDIT_NAME.
