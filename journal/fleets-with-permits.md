@@ -124,6 +124,22 @@ The fleet answered 49,554 queries a second, but **that run failed**: it refused 
 In a profile of the 60, a new leader's second of burst went to the machines' tunnel (0.33 s), to page faults (0.12), to the node's own work (0.19), and to time that the guest does not see.
 On our own machine page faults cost a fifth of that. So only those machines can say whether touching the pages in advance pays.
 
+A voter is idle for 0.3 s between the warning and the deal. Go cannot be asked to map pages ahead, so the voter then fills that much of its heap, drops it, and collects.
+
+| Write gap at p99, s, in turn | Nothing touched | 20 MB | 40 MB |
+|---|---|---|---|
+| 60 small machines, with a calm of 6 s and a fault of 6 s | 2.52, 2.44, 2.42, 2.40, 2.43, 2.55 | 2.29, 2.43, 2.31, 2.32, 2.27, 2.29 | 2.62, 2.31, 2.39 |
+| Full cells at 15% of a core | 4.30, 2.77, 2.82 | 2.75, 2.65, 2.65 | |
+| Full cells with no limit | 2.04, 2.07, 2.02 | 2.07, 1.98, 1.91 | |
+
+It gains about 0.13 s where time is short, and 40 MB does not fit in the pause. We kept one and a half times the values that would move. A strained node does not do it, nor one with a large heap.
+The small machines are now near what their links allow. From 1.6 s on, a voter sends half of 15 MB and receives all of it, which takes 0.5 s at 350 Mbit/s. With the last round trip that is 2.2 s.
+
+## The grown fleet, once its burst is traced
+
+Its slow cells had a busy machine beside their leader, and one late relay made a leader send the whole burst again. Both are mended for one cell on one machine.
+Only the whole fleet has 40 such cells on shared links, so we ask it once more. The three regions that take the lost cells get more of the 256 machines.
+
 ## Next
 
 - Why first writes took 18 s more than their grants in the grown fleet.
