@@ -97,4 +97,4 @@ We did not build it: by the profile it would gain a tenth of the old cost, and i
 Those two had first shared two cores with some cases. `late-answers` then had 4,000 doubts, `overload` saved 47% in one step, and `clients/orderly-stop-of-crowded-node` failed, with 246 of 1,000 leases not resumed.
 That was not traced. Alone it passed on four cores and on two.
 
-`memory-cap` failed on two cores and a busy disk. Two restarted voters took over 30 s for a copy, and had not caught up 40 s later. Their starved leader then gave way, and the next had kept no log for them, so they began again.
+`memory-cap` failed on two cores and a busy disk. Two restarted voters took over 30 s for a copy, and had not caught up 40 s later. Their starved leader then gave way, and the next had kept no log for them, so they [began again](bugs/new-leader-restarts-copy.md).

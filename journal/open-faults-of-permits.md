@@ -8,7 +8,7 @@ A full machine used to evict healthy owners: see [the cure](patience-of-the-crow
 |---|---|---|
 | `failover/heavy-loss-keeps-leases`, `slow-lossy-region-writes-on` | 16 to 18 s without a write | [Late answers revived owners](lossy-ways.md) |
 | `failover/slow-disks-keep-late-owner` | Up to 19.8 s | [The kernel broke working connections](bugs/slow-disks-keep-late-owner.md) |
-| `moves/idle-check-meets-move` | One owner of 600 evicted, on crowded cores | Not known. Seven traced runs passed, most on crowded cores |
+| `moves/idle-check-meets-move` | One owner of 600 evicted, on crowded cores | [Patience came a renewal late](bugs/idle-check-meets-move.md#a-second-cause) |
 
 ## Slow elections
 

@@ -1,0 +1,15 @@
+# A crowded node that stopped in order cost its sessions their leases
+
+- **Found by** `cases/clients/orderly-stop-of-crowded-node`, when it shared its cores.
+- **Showed:** up to 487 of 1,000 leases were lost.
+- **Cause:** the node waited only until its sessions had been told to move. Each then had one TTL to open at another, and a thousand take longer on a full machine.
+- **Fix:** the node renews them until they have moved, for its 3 s at most, and asks their sponsors for the most patience.
+
+| Build | Copies on two cores | Runs that lost leases |
+|---|---|---|
+| Before | 2; 3 | 1 of 2; 1 of 6 |
+| The node waits | 3; 4 | 1 of 9; 2 of 4 |
+| And asks for patience | 4 | 1 of 8, with 22 leases. Not traced |
+
+- **Cost:** an owner that dies while its node stops keeps its records for up to 6 s. A node whose sessions have nowhere to go takes the whole 3 s to stop.
+- **Tests:** `TestAStoppingNodeRenewsASessionUntilItHasMoved` in `internal/node/gateway`, and `testdata/lateness.txt` in `internal/core/permit`.
