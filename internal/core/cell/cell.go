@@ -53,6 +53,7 @@ func (c *Cell) SetTime(now time.Duration) {
 	c.pauseFeeds()
 	// A cell whose machines are swamped may commit, and yet leave touches unread for longer than a permit lasts.
 	swamped := c.Swamped() && (c.Leading() || c.LeaderStarved()) && c.register.DelaysTouches()
+	c.register.Excused = c.servesTouches() && swamped
 	c.register.SetTime(now, c.hearsMajority(), c.servesTouches() && !swamped)
 }
 

@@ -37,6 +37,10 @@ type Register struct {
 	// servedAt is when it last did.
 	servedAt time.Duration
 	serving  bool
+	// Excused says that the cell commits, and is not serving only because it is swamped. That has been so
+	// for excusedFor in all while most of its sessions were in time.
+	Excused    bool
+	excusedFor time.Duration
 }
 
 type entry struct {
@@ -87,8 +91,8 @@ type notice struct {
 	// Another withdrawal that names the same round may show that belief ends sooner.
 	round      uint64
 	beliefEnds time.Duration
-	// served is how long the cell had served by then, and servedAt when it last had.
-	served, servedAt time.Duration
+	// served is how long the cell had served by then, and servedAt when it last had. It had been excused for excusedFor.
+	served, servedAt, excusedFor time.Duration
 }
 
 // Verdict says that a session may be ended.
@@ -136,6 +140,9 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	}
 	if serving && r.serving {
 		r.served += step
+	}
+	if r.Excused && !r.mostAreLate {
+		r.excusedFor += step
 	}
 	// An outage is noticed up to 2 s late, so after a long one no earlier service counts.
 	if serving && !r.serving && now-r.servedAt >= settleTime {
@@ -367,7 +374,7 @@ func (r *Register) Hear(withdrawal *wire.Withdrawal) {
 			continue
 		}
 		until := r.now + time.Duration(withdrawal.LeftUs[i])*time.Microsecond
-		news := notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt}
+		news := notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt, excusedFor: r.excusedFor}
 		news.beliefEnds = until
 		if news.withdrawn && len(withdrawal.Rounds) == count {
 			news.round = withdrawal.Rounds[i]
@@ -453,7 +460,7 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds(nil)
 		if at := verdict.BeliefEnds - early; r.now < at {
 			next = min(next, at)
-		} else if r.hadItsChance(e, verdict.Withdrawn, commitTime) {
+		} else if r.hadItsChance(e, verdict.Withdrawn, commitTime) || r.beyondExcuse(e) {
 			verdict.SaidToEnd = verdict.BeliefEnds
 			if verdict.Withdrawn {
 				verdict.SaidToEnd = max(verdict.BeliefEnds, e.lostAt(e.newestNamed()))
@@ -514,6 +521,22 @@ func (r *Register) hadItsChance(e *entry, withdrawn bool, commitTime time.Durati
 	served := r.served - last.served
 	down := r.now - last.servedAt - served
 	return (sinceAnswer >= touchGap || max(e.heardAt, e.touchedAt) <= lostAt) && served >= min(down-touchEvery-commitTime, touchEvery)
+}
+
+// beyondExcuse reports whether a swamped cell need wait for a session no longer. Its sponsors have withdrawn, and the cell
+// has since saved most others' touches for 3 s. One that is touched after those has only lost its sponsors.
+func (r *Register) beyondExcuse(e *entry) bool {
+	lostAt := e.lostAt(e.newestNamed())
+	if lostAt == Never || max(e.heardAt, e.touchedAt) > lostAt+touchEvery {
+		return false
+	}
+	withdrawnAt := e.second(e.newestNamed(), func(n notice) time.Duration {
+		if !n.withdrawn || n.excusedFor == r.excusedFor {
+			return Never
+		}
+		return n.served + n.excusedFor
+	})
+	return withdrawnAt <= r.served+r.excusedFor-touchEvery
 }
 
 // Standing is Missing for a session that is not attached.
