@@ -54,6 +54,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Breaking the loops that kept a full fleet collapsed](breaking-the-loops.md): lateness must start no work.
 - [A starved node on a full machine](swamped.md): what a node does with no time to spare.
 - [Asking a late node once](asking-once.md): clients that no longer multiply their calls.
+- [Shedding at the client](shedding-at-the-client.md): reads under a squeeze, and 320 nodes on eight cores.
 - [Lateness multiplied standbys](standbys-under-lateness.md): a loop in the planning of standbys.
 - [A full link stayed full](full-links.md): collapse by congestion.
 - [One bad site, in each role](slow-sites.md): keeping its trouble from the others.

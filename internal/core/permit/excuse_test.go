@@ -58,3 +58,16 @@ func TestASwampedCellEndsASessionThatItsSponsorsMiss(t *testing.T) {
 		})
 	}
 }
+
+// A known issue: a touch can wait longer than this for a starved leader, and the session may just have been handed a record.
+func TestAStarvedCellStillEndsANewSessionWhoseFirstTouchIsLate(t *testing.T) {
+	r := NewRegister(0)
+	r.Starved = true
+	r.Copy(slices.Values([]lease.Session{{ID: 1, TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1}}))
+	var verdicts []Verdict
+	for now := time.Duration(0); now < settleTime+touchGap; now += period {
+		r.SetTime(now, true, true)
+		verdicts, _ = r.Judge(0)
+	}
+	require.NotEmpty(t, verdicts, "the known issue is gone")
+}
