@@ -23,7 +23,7 @@ Its successor was still not ready after 72 s, and status said "TCP passes but UD
 and never pauses, so the entries never expire. With those two entries deleted, the pod was ready within 5 s. Why kube-proxy (1.34.3, nftables, `--masquerade-all`) did not remove them was not traced.
 It was one run, but any translator on the way could do the same, so the pod now uses the host's network, and is tied to a labelled machine.
 
-The node does not heal this by itself. It could, by sending from a new port once TCP passes and UDP does not. That was not tried.
+Peers have since learnt to [send from a new port](bugs/new-pod-never-rejoins.md).
 
 ## Formatting
 

@@ -15,8 +15,7 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: kestrel}
     spec:
-      # The site's host in the topology must lead to the pod's machine. Behind a Service, peers' datagrams
-      # can go on to a deleted pod: their flows never fall idle, so connection tracking never forgets them.
+      # The site's host in the topology must lead to the pod's machine.
       hostNetwork: true
       nodeSelector: {kestrel: node}
       automountServiceAccountToken: false

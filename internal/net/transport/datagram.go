@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -40,11 +41,16 @@ func (t *Transport) sendDatagram(p *peer, m message) bool {
 
 // emit seals and sends one datagram. The caller holds the lock, and there is a sending key.
 func (l *link) emit(m message) bool {
+	to := &l.peer.keys.target
+	to.used = true
+	return l.emitFrom(cmp.Or(to.from, l.transport.socket), m)
+}
+
+func (l *link) emitFrom(from *port, m message) bool {
 	buffer := packetPool.Get().(*[maxPacket]byte)
 	defer packetPool.Put(buffer)
 	ks := &l.peer.keys
-	ks.target.used = true
-	return l.transport.socket.Send(ks.sending.seal(buffer, l.transport.options.Site, m), ks.target.addr)
+	return from.Send(ks.sending.seal(buffer, l.transport.options.Site, m), ks.target.addr)
 }
 
 func (t *Transport) datagramLoop() {
@@ -80,6 +86,12 @@ func (t *Transport) receiveDatagram(data []byte, from netip.Addr) verdict {
 	case packet.kind == kindCopy:
 		t.traffic(LaneDatagram, kindCopy).received.add(len(payload))
 		t.receiveShard(p, payload)
+	case packet.kind == kindProbe:
+		t.traffic(LaneDatagram, kindProbe).received.add(len(payload))
+		p.links[LaneDatagram].echo(payload)
+	case packet.kind == kindEcho:
+		t.traffic(LaneDatagram, kindEcho).received.add(len(payload))
+		p.links[LaneDatagram].hearEcho(payload)
 	default:
 		t.deliver(p.name, LaneDatagram, message{kind: packet.kind, payload: payload})
 	}
@@ -92,10 +104,15 @@ func (l *link) open(packet packet, from netip.Addr) ([]byte, verdict) {
 	ks := &l.peer.keys
 	if k := ks.find(packet.keyID); k != nil {
 		payload, verdict := k.open(packet)
-		if verdict == accepted {
-			if ks.target.hear(from); l.peer.processes.contests(k.process) {
-				l.rekey()
-			}
+		if verdict != accepted {
+			return nil, verdict
+		}
+		// A replaced machine echoes too, and that must not put off the look-up of its site's name.
+		if packet.kind != kindEcho {
+			ks.target.hear(from)
+		}
+		if l.peer.processes.contests(k.process) {
+			l.rekey()
 		}
 		return payload, verdict
 	}

@@ -71,6 +71,12 @@ func (f *fleet) keyring(name string) *pki.Keyring {
 func (f *fleet) start(name string) *site { return f.startWith(name, Listen) }
 
 func (f *fleet) startWith(name string, listen func(Options) (*Transport, error)) *site {
+	s := f.prepare(name, listen)
+	s.Start()
+	return s
+}
+
+func (f *fleet) prepare(name string, listen func(Options) (*Transport, error)) *site {
 	options := Options{
 		Site: name, Addr: f.addrs[name], Keyring: f.keyring(name), Membership: member(f.clusters[name]),
 		Topology: f.topology.Load, Log: slog.New(slog.DiscardHandler),
@@ -86,7 +92,6 @@ func (f *fleet) startWith(name string, listen func(Options) (*Transport, error))
 	f.publish()
 	s := &site{transport, make(chan received, 1<<16)}
 	s.Handle(KindGroup, func(from string, payload []byte) { s.inbox <- received{from, payload} })
-	s.Start()
 	return s
 }
 

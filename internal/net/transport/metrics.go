@@ -15,7 +15,8 @@ var (
 	kindNames = map[Kind]string{
 		KindGroup: "group", KindReply: "reply", KindProxy: "forward", KindRenewal: "renewal",
 		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break", KindGone: "gone",
-		KindRefused: "refused", kindCopy: "copy", KindHistory: "history", KindHistoryReply: "history_reply",
+		KindRefused: "refused", kindCopy: "copy", kindProbe: "probe", kindEcho: "echo",
+		KindHistory: "history", KindHistoryReply: "history_reply",
 	}
 	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed", "other_release"}
 

@@ -24,6 +24,9 @@ const (
 	KindRefused Kind = 10
 	// kindCopy is the transport's own: a shard of what a connection carries too.
 	kindCopy Kind = 11
+	// kindProbe and kindEcho are its own too. They find a port from which datagrams reach a peer.
+	kindProbe Kind = 12
+	kindEcho  Kind = 13
 	// KindHistory asks a site for past changes, and KindHistoryReply answers.
 	KindHistory      Kind = 14
 	KindHistoryReply Kind = 15

@@ -28,7 +28,15 @@ type target struct {
 	used       bool
 	unanswered int
 	resolving  bool
+	// from is the port that datagrams leave from, or nil for the peer port. echoed says that a probe from it
+	// has come back since the last probes and the last key.
+	from   *port
+	echoed bool
 }
+
+// unproven reports whether datagrams are sent with no sign that they arrive: none was echoed, or the peer
+// has been silent for a whole sweep.
+func (t *target) unproven() bool { return t.used && (!t.echoed || t.unanswered > 0) }
 
 func (t *target) hear(from netip.Addr) { t.seen, t.unanswered = from.Unmap().WithZone(""), 0 }
 

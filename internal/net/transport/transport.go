@@ -59,7 +59,8 @@ type Transport struct {
 	counters
 	options  Options
 	listener net.Listener
-	socket   *socket.Datagrams
+	socket   *port
+	extra    extraPorts
 	dial     func(ctx context.Context, network, addr string) (net.Conn, error)
 	lookup   func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
@@ -326,12 +327,14 @@ func (t *Transport) Recheck() { t.eachLink((*link).recheck) }
 func (t *Transport) sweepLoop() {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
+	defer t.extra.closeAllBut(nil)
 	for {
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-ticker.C:
 			t.eachLink((*link).sweep)
+			t.probePorts()
 			t.eachLink((*link).follow)
 		}
 	}
