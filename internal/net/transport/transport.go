@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/config/topology"
@@ -70,6 +71,7 @@ type Transport struct {
 	local    [laneCount]queue
 	queued   [laneCount]laneTotal
 	pacer    pacer
+	turns    *semaphore.Weighted
 	// idleDials has an element for each dial under way that no message waits for.
 	idleDials chan struct{}
 	// rekeys limits the handshakes that unauthenticated packets can cause.
@@ -111,6 +113,7 @@ func Listen(options Options) (*Transport, error) {
 		options:   options,
 		lookup:    socket.System.Lookup,
 		kept:      map[keeper][]*link{},
+		turns:     semaphore.NewWeighted(allTurns),
 		pacer:     pacer{turn: make(chan struct{}, 1)},
 		idleDials: make(chan struct{}, idleDials),
 		rekeys:    rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),

@@ -101,6 +101,16 @@ func slowRetransmits(conn *net.TCPConn, extra time.Duration) {
 	})
 }
 
+// awaitSent returns once the kernel holds less unsent data than its limit, or the connection has failed.
+func awaitSent(conn *net.TCPConn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Write(func(fd uintptr) bool {
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+			return ready > 0 || err != nil
+		})
+	}
+}
+
 // restartBBR returns BBR to its start-up phase with its window intact, which puts off the probe
 // that would cut the window to four packets every ten seconds. During loss recovery the window is
 // small and would stay so; restartBBR then reports that it should be tried again.

@@ -18,4 +18,6 @@ func setUnsentLimit(*net.TCPConn, int) {}
 
 func slowRetransmits(*net.TCPConn, time.Duration) {}
 
+func awaitSent(*net.TCPConn) {}
+
 func restartBBR(*net.TCPConn) (done bool) { return true }
