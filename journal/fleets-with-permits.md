@@ -140,6 +140,14 @@ The small machines are now near what their links allow. From 1.6 s on, a voter s
 Its slow cells had a busy machine beside their leader, and one late relay made a leader send the whole burst again. Both are mended for one cell on one machine.
 Only the whole fleet has 40 such cells on shared links, so we ask it once more. The three regions that take the lost cells get more of the 256 machines.
 
+At `168ae67e`, with cells of five sites, it had no violation and no false failover, and every grant came within 14.6 s. **It still failed:** two searches were refused in the calm, and 36 records had changed owners in the set-up.
+The write gap was 3.84 s at p50 and 17.3 at p99. 11,368 writes failed, there were 398,645 doubts, and one record that did not move stalled for 45 s. The hosts withheld a ninth of the machines' time.
+
+## The fleet on 1,000 small machines
+
+Both smaller fleets now pass their checks, with and without loss, though neither meets its gap. Whether 3,000 sites pass at one core for three can be seen only on that many machines, where no build has passed.
+We ask three times: plain, with 1% loss, and with clocks apart and owners paused.
+
 ## Next
 
 - Why first writes took 18 s more than their grants in the grown fleet.
