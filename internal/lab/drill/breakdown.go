@@ -85,8 +85,9 @@ func (l *layout) breakDown(summary *check.Summary, milestones []milestone, workl
 	}
 	ttl := cmp.Or(workload.TTL, limits.DefaultTTL)
 	// The last renewal may have left a whole period before the fault. A cell may deal early, but heirs must wait.
-	over := ttl - limits.RenewalPeriod + roundTrip
-	dealt := over - limits.MostEmbargo
+	over := ttl - limits.RenewalPeriod
+	// The second sponsor is in another region.
+	dealt := over + roundTrip - limits.MostEmbargo
 	delivered := max(over, dealt+roundTrip)
 	return []Stage{
 		{"election", overCells(loggedLeader), 0},
