@@ -72,6 +72,19 @@ func TestWordThatTheLeaderIsGoneHastensItsSuccessorAndUnseatsNoLiveOne(t *testin
 	})
 }
 
+func TestSuccessorsPadTheirLinksAsSoonAsTheCellHasGrown(t *testing.T) {
+	for seed := range uint64(5) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			command := wire.Encode(&wire.Command{Operations: []*wire.Operation{{Identity: strings.Repeat("x", 300<<10)}}})
+			s.cell.leader().members[0].core.Propose(command, 0, func(bool) {})
+			s.runFor(time.Second)
+			for _, voter := range s.cell.voters() {
+				require.Equal(t, voter.region == 1, voter.warmed > 1<<20, "seed %d: %s", seed, voter)
+			}
+		})
+	}
+}
+
 func TestALateLeaderCausesNoPadding(t *testing.T) {
 	scriptIn(t, threeRegions(), 1, func(s scene) {
 		command := wire.Encode(&wire.Command{Operations: []*wire.Operation{{Identity: strings.Repeat("x", 300<<10)}}})
