@@ -5,6 +5,7 @@ package chaos
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -107,4 +108,27 @@ func (o *round) setDelays(delays []*delay) {
 		}
 	}
 	o.check(o.network.SetRoundTrips(trips))
+}
+
+// disorder gives each way between two regions its own delay, anew every second, and lets datagrams overtake each other.
+// So a session's sponsors last hear different renewals, and its cell hears them in any order.
+func (o *round) disorder() {
+	const most = 500 * time.Millisecond
+	o.lossy, o.unsteady = true, true
+	set := func(trips testnet.Matrix, jitter time.Duration) func() {
+		return func() { o.check(errors.Join(o.network.SetRoundTrips(trips), o.network.SetJitter(jitter))) }
+	}
+	for at := time.Duration(0); at < o.stop; at += time.Second {
+		var trips testnet.Matrix
+		for from, row := range o.trips {
+			trips = append(trips, slices.Clone(row))
+			for to := range row {
+				if from != to && o.random.IntN(2) == 0 {
+					trips[from][to] += o.upTo(most)
+				}
+			}
+		}
+		o.steps = append(o.steps, step{at: at, what: "disorder", do: set(trips, choose(o.run, []time.Duration{0, most})), begins: at == 0})
+	}
+	o.steps = append(o.steps, step{at: o.stop, what: "undo disorder", do: set(o.trips, 0), ends: true})
 }

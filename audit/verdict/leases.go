@@ -90,6 +90,8 @@ func (t *timeline) checkLeases() {
 			t.broken("one-believer", fmt.Sprintf("a controller could still act %v after its lease was seen to be over", l.belief.Call-end.Return), l.belief, end.Entry, l.grant)
 		} else if !l.given && !closed && !killed && l.belief.Until > end.Return {
 			t.broken("one-believer", fmt.Sprintf("a lease was seen to be over %v before its deadline", l.belief.Until-end.Return), l.belief, end.Entry, l.grant, l.lost)
+		} else if !l.given && !closed && !killed {
+			t.noteMargin(end.Return - l.belief.Until)
 		}
 	}
 	if first := t.entries[0]; class == record.Once && first.Kind == record.Acquire && first.Never() && len(rising) > 0 {
@@ -265,5 +267,14 @@ func (t *timeline) checkEvictions(round *record.Entry) {
 		case e.Kind == record.Event && e.Detail == "lost" && believed[e.Fence] != nil:
 			t.broken("no-eviction", "a healthy controller lost its lease", e, believed[e.Fence], round)
 		}
+	}
+}
+
+// noteMargin takes the time from a living owner's deadline to the first sight of its lease's end.
+func (t *timeline) noteMargin(margin time.Duration) {
+	const least = "least margin after a deadline in ms"
+	t.Counts["deadlines judged"]++
+	if before, known := t.Counts[least]; !known || int(margin.Milliseconds()) < before {
+		t.Counts[least] = int(margin.Milliseconds())
 	}
 }
