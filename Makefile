@@ -76,9 +76,11 @@ AUDIT_hiccups := -seed 703 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -over
 AUDIT_blips := -seed 704 -rounds 6 $(SMALL) -whole -varied -lasting -overlap 1 -faults one-way-region,tcp-cut,region,controller,kill -beside blips
 AUDIT_six-lossy := -seed 9202 -rounds 8 $(SMALL) -spread 2-2-2 -loss 0.015 -whole -bulk 4 -overlap 4
 AUDIT_short-ttl := -seed 9303 -rounds 8 $(SMALL) -fleet-ttl 800ms $(EVERYONE) -guests -overlap 3 -beside hiccups
+AUDIT_disorder := -seed 8301 -rounds 14 $(SMALL) -whole -guests -overlap 3 -faults controller,isolate-site,one-way-site,pause,restart,dark-region -beside disorder,controller
+AUDIT_slow-disks := -seed 8401 -rounds 12 $(SMALL) -whole -overlap 2 -faults controller,isolate-site,pause,one-way-site -beside slow-disks,controller,controller
 AUDIT_0.2.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.2.0,0.3.0)
 AUDIT_0.1.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.1.0,0.3.0) -excuse-silent-hosts
-LONG := seeds stutter bulk crowd bystanders leader-link four-voters hiccups blips six-lossy short-ttl 0.2.0 0.1.0
+LONG := seeds stutter bulk crowd bystanders leader-link four-voters hiccups blips six-lossy short-ttl disorder slow-disks 0.2.0 0.1.0
 
 COMMIT_0.1.0 := 7e6adda
 COMMIT_0.2.0 := 34b8e35

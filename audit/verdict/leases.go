@@ -86,11 +86,13 @@ func (t *timeline) checkLeases() {
 		killed := slices.ContainsFunc(t.kinds[record.Kill], func(e *record.Entry) bool {
 			return runsIn(l.belief.Process, e.Detail) && e.Call <= end.Return
 		})
-		if l.belief.Call > end.Return {
+		switch {
+		case l.belief.Call > end.Return:
 			t.broken("one-believer", fmt.Sprintf("a controller could still act %v after its lease was seen to be over", l.belief.Call-end.Return), l.belief, end.Entry, l.grant)
-		} else if !l.given && !closed && !killed && l.belief.Until > end.Return {
+		case l.given, closed, killed:
+		case l.belief.Until > end.Return:
 			t.broken("one-believer", fmt.Sprintf("a lease was seen to be over %v before its deadline", l.belief.Until-end.Return), l.belief, end.Entry, l.grant, l.lost)
-		} else if !l.given && !closed && !killed {
+		default:
 			t.noteMargin(end.Return - l.belief.Until)
 		}
 	}
