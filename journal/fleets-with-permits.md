@@ -146,7 +146,9 @@ The write gap was 3.84 s at p50 and 17.3 at p99. 11,368 writes failed, there wer
 ## The fleet on 1,000 small machines
 
 Both smaller fleets now pass their checks, with and without loss, though neither meets its gap. Whether 3,000 sites pass at one core for three can be seen only on that many machines, where no build has passed.
-We ask three times: plain, with 1% loss, and with clocks apart and owners paused.
+**We could not get them:** 500 was the most on offer, so that test was not run.
+
+Half of the fleet still asks what 60 machines cannot: whether one-core nodes bear eight regions, and a dark one of 200 sites. We ask 1,500 sites on 500 machines three times: plain, with 1% loss, and with clocks apart and owners paused.
 
 ## Next
 
