@@ -84,7 +84,8 @@ func TestALateFirstNodeIsTriedNoMoreThanOneThatRefuses(t *testing.T) {
 }
 
 func TestABacklogOfReadsWaitsAtTheClientOnlyWhileItsNodeIsSwamped(t *testing.T) {
-	const reads = 300
+	// Those of the first 1.5 s pass, and then one in each 1.5 s.
+	const reads, passing = 300, 16 + 19
 	for _, swamped := range []bool{false, true} {
 		playAlone(t, func(s *scene) {
 			s.a.locked(func() { s.a.onlySlow, s.a.hangs = swamped, true })
@@ -97,7 +98,7 @@ func TestABacklogOfReadsWaitsAtTheClientOnlyWhileItsNodeIsSwamped(t *testing.T) 
 				}))
 			}
 			s.a.locked(func() {
-				s.holds(swamped && s.a.trials < reads/10 || !swamped && s.a.trials == reads, "swamped: %v, and %d reads came", swamped, s.a.trials)
+				s.holds(swamped && s.a.trials <= passing || !swamped && s.a.trials == reads, "swamped: %v, and %d reads came", swamped, s.a.trials)
 				s.a.onlySlow, s.a.readable = false, true
 			})
 			s.is(<-outcomes[reads/3], client.ErrRefused)

@@ -14,7 +14,7 @@ import (
 // It shuts once such a node has answered no read within connectPatience for that long. One at a time then
 // passes, until one is answered in time or the node has recovered.
 type turnstile struct {
-	// passing is full while that one is under way.
+	// passing is full while that one is under way and not yet late.
 	passing chan struct{}
 
 	mu sync.Mutex
@@ -40,7 +40,10 @@ func (t *turnstile) pass(ctx context.Context, read func() error) error {
 		deadline, _ := ctx.Deadline()
 		select {
 		case t.passing <- struct{}{}:
-			defer func() { <-t.passing }()
+			// A read of a cell that is down must not keep the turn from those of others.
+			giveBack := sync.OnceFunc(func() { <-t.passing })
+			defer time.AfterFunc(connectPatience, giveBack).Stop()
+			defer giveBack()
 		case <-opened:
 		case <-ctx.Done():
 		case <-time.After(time.Until(deadline) / 2):

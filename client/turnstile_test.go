@@ -7,8 +7,7 @@ import (
 	"time"
 )
 
-// A known issue: the turn is the node's, not the cell's. Once that is fixed, the last read must be made.
-func TestAReadOfAStoppedCellStillHoldsTheTurnOfOthers(t *testing.T) {
+func TestAReadOfAStoppedCellLeavesTheTurnToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newTurnstile()
 		swamped, recovered := context.WithCancel(t.Context())
@@ -31,8 +30,8 @@ func TestAReadOfAStoppedCellStillHoldsTheTurnOfOthers(t *testing.T) {
 			go func() { _ = read(14*time.Second, false) }()
 			time.Sleep(2 * time.Second)
 		}
-		if read(10*time.Second, true) == nil {
-			t.Error("the issue is gone: turn this test round, and remove its row from the known issues")
+		if err := read(10*time.Second, true); err != nil {
+			t.Error(err)
 		}
 		recovered()
 		time.Sleep(time.Minute)

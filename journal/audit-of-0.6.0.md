@@ -42,7 +42,7 @@ The design leaves 53 ms.
 - **A disk from before the upgrade revives a retired host.** Seed 8105 put a site back on an image of 0.5.0, and one host too many then flagged it to the end. The old disk's list is enrolled afresh, and the cell
   has no record of a retirement from before the upgrade. `releases/disk-of-050-revives-retired-host` shows that by itself, and its control passes. The flag errs on the safe side.
 - **A stopped cell's read holds the turn of all.** While a node is swamped, a Go client may send it one read at a time. One that waits for a cell without a majority keeps the turn for its whole 14 s,
-  and reads of healthy cells run out of time behind it. Found by reading, and shown in a unit test, not on processes.
+  and reads of healthy cells run out of time behind it. Found by reading, and shown in a unit test, not on processes. A turn now lasts 1.5 s at most.
 
 ## Not tried
 

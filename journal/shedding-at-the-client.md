@@ -31,7 +31,7 @@ The fleet took 307 reads a second and answered 48. The others waited behind thei
 | **The same rule for reads, with twice the ramp** | 37 |
 
 Neither half gains alone. The ramp lets 35 writes through in a round trip of about 6 s, and a wider one is of use only once reads leave some time. We kept the narrower, since a ramp of 192 KiB [once failed to recover](asking-once.md#the-squeeze).
-`experiments/swamped-shedding.patch` has the switches.
+`experiments/swamped-shedding.patch` has the switches. In all these runs a read kept its turn until it ended. One of a stopped cell could so hold up all others, and a turn now lasts 1.5 s at most.
 
 **The gain did not show in the case itself,** which began above its fleet's capacity: it saved 21, 9 and 13%, and all of its writes from 10 s afterwards, with no eviction. The old build was not run beside those.
 A run at that size with fixed steps saved 59% while a fifth was taken, and 18% while half was. Both miss their targets.
@@ -62,7 +62,8 @@ Gossip's own notices an overdue timer at the first message that it reads. To giv
 | The same, alone | 1.2 | 44 | 6.4 | 0 |
 | `db801269`, which postpones searches | 1.7 | 67 | 7.6 | 0 |
 | That, serving all postponed searches; two runs | 3.1; 5.2 | 15; 393 | **17.9; 19.8** | 0; **1** |
-| With [the swamped cell's fix](bugs/swamped-cell-keeps-dead-owner.md) | 2.7 | 680 | 10.2 | **1** |
+| With [the swamped cell's fix](bugs/swamped-cell-keeps-dead-owner.md), in a row | 2.7; 2.6; 1.7 | 680; 282; 101 | 10.2; 11.3; 9.2 | **1**; 0; 0 |
+| 0.5.0, cut off at 230 s before its check | It did not collapse, but fell to a third of its writes after the return | | Under 13 | |
 
 Serving a postponed query after its 8 s, unless writes fail too, was meant to end the refusals. It shed nothing, and the calm got worse: `experiments/serve-late-queries.patch`.
 
