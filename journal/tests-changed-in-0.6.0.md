@@ -79,3 +79,32 @@ This one is model-made too, and covers what was modified between `d028d2db` and 
 | The rest | New rows and assertions, or a new name, field or package |
 
 The reviewer made four tests stricter in [the operator's check](operators-check-of-0.6.0.md), and moved one edit of the made-up format with its code. Nobody else has reviewed those.
+
+## The third review
+
+This one is model-made too, and covers what was modified between `066ecc0c` and `7d458e26`. No case was deleted, and each Go test that went has a successor. The verdicts are from reading.
+
+| Looser | Verdict |
+|---|---|
+| The simulator no longer demands that an overtaken grant arrive, if the same entry ends its session | Needed, since a session that has ended can own nothing. Nothing else is excused |
+| The known issue of the worst weather allows 18 s, where it allowed 17 | It has other seeds, the worst of 1,000. The old ones must now meet the 15 s |
+| Tests of old log entries use the format of 0.4.0, where they used formats 3 and 4 | Those formats were never released, and are now refused. A test demands that |
+| Killing a node that a case has already killed does nothing, where it was an error | A misspelt site would pass unseen. No case's site changed |
+| `moves/idle-check-meets-move` left the known issues | It is unchanged but for the library's words. It used to fail 2 runs in 8, and its page gives no count since the fix. The script of permits is the evidence |
+
+| As strict, or stricter | Why |
+|---|---|
+| The scripts of permits, in which an heir may act 50 ms sooner | The owner is still in doubt first, and the script's own rule is unchanged |
+| The replica's `TestTimings`, and search's test of shedding | Every assertion moved with its code |
+| `TestAtSomeMomentsAStarvedCellStillFailsOverLate` | It has 50 seeds, not 14, and the same limit |
+| `history/checked-history`, which now shares the checker and load of `wide/` | The wide checker's three excuses are off for it, and its settings give the old load |
+| The audit, the rules of layers, and the race detector's packages | New faults and rules, and the moved packages. Only the two new faults owe no failover |
+| The rest | New names, packages and assertions |
+
+**The cases' library.** Of 638 cases, 392 changed, and none of `failover/`. Their syntax trees were compared: numbers, operators, branches, strings, calls, the limit of each wait, and each verdict's condition.
+Four differed in numbers or branches. Those were read, as were a dozen others, and mean the same. Each area's old launcher was read against the library, and keeps its delays, limits and steps of polling.
+
+Three words changed their meaning, so each use was checked: search's `until` no longer ends the case, history's `cut` went one way, and its `healthy` only asked. All were converted.
+One delay line now serves all. Search's was in Python, and history's waited when it was full, where this one drops.
+
+The reviewer split one helper of the transport's tests in two, for [its own change](bugs/new-pod-never-rejoins.md). Nobody else has reviewed that.

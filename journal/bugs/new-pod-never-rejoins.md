@@ -27,13 +27,15 @@ The peer port wins whenever it is echoed. Without an echo nothing changes, so a 
 
 ## Results
 
-One run each, on two busy cores. The time is from the new pod's start until `status --check` passes.
+Each figure is one run, on two busy cores. The time is from the new pod's start until `status --check` passes.
 
 | | One pod | Then two at once |
 |---|---|---|
 | Before | Not in 30 s | |
 | Before, with the stale flows deleted by hand | 2.5 s | 2.5 s |
-| After | 5.6 s | 5.0 s |
+| After | 5.6 s, 2.4 s | 5.0 s, 4.2 s |
+
+`make audit-identity`, which renumbers nodes, passes, and so do the three cases of an old machine.
 
 It costs two small datagrams every 5 s for a silent peer, and at most one socket for each peer that has left the peer port. A lost probe can make a peer leave it needlessly, for a port that works.
 
