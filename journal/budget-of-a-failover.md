@@ -50,6 +50,22 @@ The simulator's streams do not back off as TCP does, so a real leader at 90% is 
 | An expiry that a touch had voided barred the next until it was applied | The touch lifts the bar | |
 | The embargo of a void expiry held back grants from entries *before* it | An answer waits only for the embargoes of what has been applied | 2.4 s in one trace of 15.1 |
 
+## On real processes
+
+Ten copies at a time on four cores of a crowded machine, at `2f699df7`. A run under loss has 45 owners.
+
+| Case | Runs | Passed | Longest |
+|---|---|---|---|
+| `long-ttl-hardly-hears` | 18 | 18 | 13.6 s |
+| `heavy-loss-keeps-leases` | 18 | 16 | 14.1 s. Two had no verdict: just after a heal, a new owner's first write waited on a connection that had backed off. That happened before too |
+| `slow-disks-delay-long-ttls` | 18 | 17 | 13.5 s, and once **27.6** |
+| `blips-evict-long-ttls` | 13 | 12 | The evicted owner had moved, and had seen no write saved for 9.1 s |
+
+In that 27.6 s the healthy waiter was ended. It had changed nodes, and so had only trials. The leader proposed its expiry at the very moment that it answered one, ahead of the next touch.
+Forgetting its service had likely hidden that race. A wait of 0.4 s after each answer passed 24 runs of 24, within 13.2 s.
+
+`slow-disks-keep-late-owner` took 16.1 s in one run of six. A touch was 13 s on its way at round trips of 2 s, and a later one voided the expiry.
+
 ## A TTL, and not 6 to 10 s
 
 In a healthy simulated fleet, an owner that died within 3 s of a region's loss was replaced in 1.9 to 3.2 s. So the nearness of the faults was not the cause. The audit's trace, and reading, gave these.
@@ -77,6 +93,8 @@ At 20% loss it takes simulated failovers only from 306 in 1,000 to 291. Nearly a
 | 4243 | The owner was cut off for 1.9 s, over its TTL. The check excuses that while the cell lacks a majority, but the voters heard one, of which one could not yet vote | Left. A wait after every outage would add to each failover that takes the leader along |
 | 4669 | One entry released a record and ended the session | The check was wrong, and is mended |
 | 4697 | Four dead sessions were late, and sponsors missed the only live one for a moment. That counted as all being late | Any touch that is in time shows that the cell serves |
+
+At `2f699df7`, seeds 525, 1569 and 3749 of 5,000 fail the same check as 4243. In each, two sponsors had withdrawn, and a new leader acted on that at once.
 
 ## What is left
 

@@ -51,3 +51,4 @@ In the third, one entry has a release and then its session's detach, and the che
 At `3b12922d` all of CI's cases passed on an idle machine. A second run shared it with five audits by mistake, and two missed the 15 s:
 `heavy-loss-keeps-leases` took 15.3 and 15.9 s for two owners of 45, and `slow-disks-delay-long-ttls` 16.1 s. Neither is traced.
 In a third run, on an idle machine, those passed and `long-ttl-hardly-hears` took 15.2 s for one owner of 15. So the bound under heavy loss is an open bug, and its two cases are known issues, with their limits unchanged.
+[A later page](budget-of-a-failover.md) traces them.

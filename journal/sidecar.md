@@ -80,7 +80,7 @@ then caught slumps in all three languages under one fence: Go fell from 95,000 t
 while a small sync on the shared disk took from 1 to 52 ms. So the disk is the likely cause, though no slump was caught beside that probe.
 
 **A second fault is slow.** In the audit, a JVM that paused alone lost its record after 1.8 s. With a region going dark within 3 s that took 5.7 and 5.8 s, and a killed sidecar's
-records took 8.2 and 10.1 s. That keeps the promise of 15 s. It looks like permits running out in place of withdrawals, and was not traced.
+records took 8.2 and 10.1 s. That keeps the promise of 15 s. It looks like permits running out in place of withdrawals, and [had several causes](budget-of-a-failover.md#a-ttl-and-not-6-to-10-s).
 
 ## Scan and Reserve
 
