@@ -157,6 +157,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [What the simulator found](simulator.md): its bugs and blind spots.
 - [Checking millions of operations without a search](history-checker.md): how drills judge a history.
 - [The test network](test-network.md): namespaces with real delay and loss.
+- [One library for the cases](case-library.md): what the copies differed in, and a run of all cases.
 - [Failing disks and wrong clocks under real processes](real-disks-and-clocks.md): faults that the simulator cannot give.
 - [A drill across machines as one command](fleet-drill.md): runs that keep their verdict.
 - [A cluster inside a user's test](test-cluster.md): `kestreltest`.

@@ -15,3 +15,10 @@
 | Without the patch, and both limits longer | 16 | 2 | 9.3 s |
 
 - **Cost:** a dead connection on such a path is noticed later by as much.
+
+## What is left
+
+With 6 to 14 cases on four cores, 4 runs of 39 still took 15.5 to 19.4 s. With the cases' former delay line, 3 of 52 failed, one after 28.8 s.
+In 48 runs whose logs were compared, the owner's node said that no leader answered over TCP in 20. All 7 failures were among those.
+
+**Wrong guess:** that the connection's time-out still grows too little. With four times the growth, 6 runs of 24 failed, beside 1 of 24 without.
