@@ -36,6 +36,10 @@ The design leaves 53 ms.
 | 8301 | `disorder`, with stops and cuts | 66,493 | 4,789 | 68 ms | Held |
 | 8401 | `slow-disks`, with stops and cuts | 35,200 | 2,835 | 110 ms | Held |
 | 8402 | 6% loss throughout, with stops and cuts | 61,058 | 4,439 | 56 ms | Held |
+| 8501 | Cuts of UDP, new addresses and blips | 38,444 | 3,281 | 124 ms | Held |
+| 8601 | Lost regions, beside blips and stutter | 27,934 | 2,332 | 74 ms | Held |
+| 8701 | Empty disks and stopped neighbours, under bulk writes and a followed backup | 96,211 | 2,749 | 91 ms | Held |
+| 8106 | From 0.5.0, then mixed | 21,191 | 1,514 | 481 ms | Held |
 
 ## Findings
 
@@ -43,6 +47,11 @@ The design leaves 53 ms.
   has no record of a retirement from before the upgrade. `releases/disk-of-050-revives-retired-host` shows that by itself, and its control passes. The flag errs on the safe side.
 - **A stopped cell's read holds the turn of all.** While a node is swamped, a Go client may send it one read at a time. One that waits for a cell without a majority keeps the turn for its whole 14 s,
   and reads of healthy cells run out of time behind it. Found by reading, and shown in a unit test, not on processes. A turn now lasts 1.5 s at most.
+
+## Full nodes
+
+In one run, which is no case, two nodes with 512 descriptors each were kept full of idle connections, with TLS and without. All 30 new clients were served, and the controller's 56,438 writes held.
+Each node then took 10 s to stop on SIGTERM. Why was not traced, nor whether earlier releases did the same.
 
 ## Not tried
 
