@@ -63,6 +63,7 @@ This also shortens the 4.7 s of a controller that goes dark as it is invited: in
 We did not renew at once, as first planned, since that would put off the failover of all its other records by up to 0.2 s.
 
 With no fault the longest handoff is 1.0 s. One that meets a fault costs a failover and the time before it, or 1.2 s and three round trips of waiting for a dark controller. **Neither always fits in 2 s.**
+Through [a region's loss and return](slowest-requests.md#one-record-and-one-handoff-take-five-seconds), the longest of three runs took 2.60, 2.29 and 3.02 s. Three runs cannot show that 4.7 s has become rarer.
 
 ## Which other records stall
 
