@@ -15,6 +15,7 @@ at different entries, which the case does not inspect. After the upgrade, a new 
 | 0.4.0 | 1,439 | 11,339 | 0 |
 | 0.5.0 | 990 | 7,990 | 0 |
 | Each in turn, then three restores | 3,660 | 33,622 | 0 |
+| The same at cb276243 | 3,409 | 30,340 | 0 |
 
 No step of the manual was false or missing for these. By their sources, 0.3.0 names no format, 0.4.0 writes only 2 and 0.5.0 only 5, in entries and checkpoints alike. So no release leaves the refused 1, 3 or 4.
 
@@ -40,6 +41,8 @@ The design leaves 53 ms.
 | 8601 | Lost regions, beside blips and stutter | 27,934 | 2,332 | 74 ms | Held |
 | 8701 | Empty disks and stopped neighbours, under bulk writes and a followed backup | 96,211 | 2,749 | 91 ms | Held |
 | 8106 | From 0.5.0, then mixed | 21,191 | 1,514 | 481 ms | Held |
+| 8801 | Mixed, at cb276243 | 30,557 | 2,294 | 248 ms | Held |
+| 8802 | `disorder`, at cb276243 | 22,403 | 1,599 | 68 ms | Held |
 
 ## Findings
 
