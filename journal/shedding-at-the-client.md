@@ -64,6 +64,7 @@ Gossip's own notices an overdue timer at the first message that it reads. To giv
 | That, serving all postponed searches; two runs | 3.1; 5.2 | 15; 393 | **17.9; 19.8** | 0; **1** |
 | With [the swamped cell's fix](bugs/swamped-cell-keeps-dead-owner.md), five in a row | 2.7; 2.6; 1.7; 1.9; 3.1 | 680; 282; 101; 385; 1,886 | 10.2; 11.3; 9.2; 6.6, but **one record over 15**; 7.2 | **1**; 0; 0; 0; 0 |
 | 0.5.0, cut off at 230 s before its check | It did not collapse, but fell to a third of its writes after the return | | Under 13 | |
+| 0.5.0 again, stopped before its check | It fell to a sixth, and a voter was not ready three minutes after the return | | | |
 
 No run passed.
 
