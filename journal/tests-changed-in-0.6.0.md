@@ -82,10 +82,11 @@ The reviewer made four tests stricter in [the operator's check](operators-check-
 
 ## The third review
 
-This one is model-made too, and covers what was modified between `066ecc0c` and `7d458e26`. No case was deleted, and each Go test that went has a successor. The verdicts are from reading.
+This one is model-made too, and covers what was modified between `066ecc0c` and `7728f89c`. No case was deleted, and each Go test that went has a successor. The verdicts are from reading.
 
 | Looser | Verdict |
 |---|---|
+| `TestABacklogOfReadsWaitsAtTheClient…`, which is new since then, came to let 35 reads of 300 reach a swamped node, not 29 | **Weaker, and not restored.** It is the price of a turn that [lasts 1.5 s](shedding-at-the-client.md), which ended a known issue. The new bound follows from that rule |
 | The simulator no longer demands that an overtaken grant arrive, if the same entry ends its session | Needed, since a session that has ended can own nothing. Nothing else is excused |
 | The known issue of the worst weather allows 18 s, where it allowed 17 | It has other seeds, the worst of 1,000. The old ones must now meet the 15 s |
 | Tests of old log entries use the format of 0.4.0, where they used formats 3 and 4 | Those formats were never released, and are now refused. A test demands that |
