@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,5 +47,25 @@ func TestSponsorsTellOfASessionThatItsNodeHasAbandoned(t *testing.T) {
 		s.holder.Close(theSession)
 		s.run(2 * time.Second)
 		require.Equal(t, abandons, s.ended)
+	}
+}
+
+// A trial is logged at 0 s and answered at 7 s, when the permit before it has 3 s left. The node then asks for a whole one.
+func TestOnSlowDisksAnEarlyExpiryLetsTheNodeActOnItsLastAnswer(t *testing.T) {
+	const commitTime = 7 * time.Second
+	r := NewRegister(0)
+	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1}
+	r.Copy(slices.Values([]lease.Session{session}))
+	r.Touch(session, &wire.Touch{Holder: 1, Number: 1}, &wire.Touch_Session{LastsMs: 10_000}, 0)
+	now := time.Duration(0)
+	for ; now <= commitTime; now += period {
+		r.SetTime(now, true, true)
+	}
+	r.Touch(session, &wire.Touch{Holder: 3, Number: 1}, &wire.Touch_Session{LastsMs: 4000}, 0)
+	for _, ended := range []int{0, 0, 1} {
+		verdicts, _ := r.Judge(commitTime)
+		require.Len(t, verdicts, ended, now)
+		r.SetTime(now, true, true)
+		now += period
 	}
 }

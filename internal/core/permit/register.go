@@ -59,8 +59,8 @@ type entry struct {
 	// The first touch after that which came too stale to be of use was logged at heardAt, or longAgo. The cell had served
 	// for servedWhenHeard when it answered that, or any good one.
 	heardAt, servedWhenHeard time.Duration
-	// touchedAt is when the last good touch was logged.
-	touchedAt time.Duration
+	// touchedAt is when the last good touch was logged. The last that asked for any time was answered at answeredAt.
+	touchedAt, answeredAt time.Duration
 	// provenUntil is when the session's touches stop showing that it could act on a grant.
 	provenUntil     time.Duration
 	narrow, dropped bool
@@ -304,6 +304,9 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
 	e.add(permit)
 	e.narrow = part.Narrow
+	if part.LastsMs > 0 {
+		e.answeredAt = r.now
+	}
 	if loggedAt-max(e.touchedAt, e.attachedAt) > touchEvery+r.lateAfter {
 		r.lateTouchAt = r.now
 	}
@@ -458,7 +461,7 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 		}
 		verdict := Verdict{Session: e.id}
 		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds(nil)
-		if at := verdict.BeliefEnds - early; r.now < at {
+		if at := e.judgeAt(verdict.BeliefEnds, early); r.now < at {
 			next = min(next, at)
 		} else if r.hadItsChance(e, verdict.Withdrawn, commitTime) || r.beyondExcuse(e) {
 			verdict.SaidToEnd = verdict.BeliefEnds
@@ -469,6 +472,12 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 		}
 	}
 	return verdicts, next
+}
+
+// judgeAt leaves a node time to act on its last answer, since an early expiry would be ahead of that touch in the log.
+// With a belief that ends at 10 s and an answer at 7 s, it is 7.4 s and not 6.
+func (e *entry) judgeAt(beliefEnds, early time.Duration) time.Duration {
+	return min(max(beliefEnds-early, e.answeredAt+2*period), beliefEnds-limits.MostEmbargo)
 }
 
 // Len counts the sessions.
