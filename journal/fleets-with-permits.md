@@ -152,5 +152,5 @@ Half of the fleet still asks what 60 machines cannot: whether one-core nodes bea
 
 ## Next
 
-- Why first writes took 18 s more than their grants in the grown fleet.
+- The grown fleet waits for [its slowest survivors](the-slowest-survivor.md).
 - Leaders still give way in turn on congested links, and sessions at a neighbour seem to poll their first node with reads.

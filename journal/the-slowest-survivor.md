@@ -39,7 +39,7 @@ So those machines allow 5 s only just, and only if none is slower than the mean.
     kestrel drill region-dark --regions 3 --sites 5,15,5 --sites-per-cell 5 --controllers 10 --records 167000 --writes 4100 --value-bytes 200 --max-value-bytes 4096
 
 A slow voter had its control group cut to a share of a core just before the fault. The calm takes about half of 12%. Nodes logged their bytes and positions five times a second.
-Each figure is one run on six cores of a crowded machine, with the data in memory, and ended before its verdict. It is the *longest* write gap, in seconds. Each row adds to the one above.
+Each figure is one run on six cores of a crowded machine, with the data in memory, and ended before its verdict. It is the time until the drill saw the *last* first write, in seconds, which is up to 0.2 s late. Each row adds to the one above.
 
 | | Neighbour at 12% | Leader at 12% | All three at 20% | 100 Mbit/s | 350 Mbit/s |
 |---|---|---|---|---|---|
@@ -63,6 +63,46 @@ A slow far voter took 3.8 s from the start. It only receives, logs and applies, 
 4. Sixteen deals were proposed at once, which is 32,768 records. The last 632 were dealt behind the first writes of all the rest. Over half of the fleet's cells had 34,400.
 5. An heir copied to the far voter only what its prepared window held. The sooner values came, the more of them therefore went through the leader: 29 MB, and now 5.
 
+With all these and the turns below, one run to its end had both the slow neighbour and 350 Mbit/s. It passed in 3.78 s, with no doubt, no failed write and no further election in the burst.
+
+## Turns again
+
+On a full uplink, the leader's connection to the far voter stood for up to 0.8 s, while its short ones to the heirs kept the queue full. [Turns](narrow-links.md) had cured that, and were deleted when cells had five sites. They are back.
+These have one cell of 20 ordinary sites and 40 heirs, and give the time from the expiry's proposal to the last first write.
+
+| Tail, s | 100 Mbit/s | With 2 ms inside regions | 2 ms and 1% loss, with no limit | 15% of a core |
+|---|---|---|---|---|
+| `066ecc0c` | 1.70 | | | 1.23, 1.19, 1.19 |
+| The five changes | 1.58, 1.65 | 1.60 | 0.79 | |
+| **And two turns** | 1.36, 1.18 | 1.32 | 0.81 | 1.29, 1.21, 1.16 |
+| One turn | 1.22, 1.26 | | | |
+| Two, and each 64 KiB waits for its acknowledgement | 1.35, 1.24, 1.29 | 1.26 | 0.94 | |
+
+The large cell at 100 Mbit/s went from 4.9 to 4.6 s, and with its slow neighbour from 3.4 to 3.7. Whole regions ran on a machine of 32 cores, with the two limits side by side on half each. All passed.
+
+    kestrel drill region-dark --regions 3 --sites 80 --records 156000 --writes 7920
+
+| Write gap p99, s | `--site-bandwidth 100Mbit` | `--site-cpu 0.15` |
+|---|---|---|
+| The five changes | 3.10, 2.72, 3.69 | 5.40, 2.72, 2.91 |
+| And turns | 2.86, 2.65, 2.66 | 2.85, 3.09, 2.84 |
+
+Both still miss their targets of 2.4 and 2.1 s. **Nothing here helps where all voters are equally short of time, and the burst is brief.** On narrow links we suspect the heirs, whose prepared windows overflow their own queues.
+
+## The fleet again
+
+One run at `168ae67e`, again on 256 machines, had no violation and no false failover. **It still missed:** the write gap was 3.84 s at p50 and 17.3 s at p99, and the last grant came at 14.6 s.
+There were 11,368 failed writes and 398,645 doubts. It counts as failed, for 36 records that had other owners in the set-up and two refused searches.
+
+| Cells | Last grant, s | Last first write, s | On the busiest machine of its region |
+|---|---|---|---|
+| 36 | 2.9 to 8.6 | 3.6 to 9.7 | No survivor |
+| 1 | 8.9 | 11.0 | The far voter |
+| 3 | 10.3, 14.3, 14.5 | 11.4, 18.4, 19.6 | **The leader** |
+
+Those machines used 3.7 to 3.8 of their four cores. This time none had a neighbour, so the run does not test the first change, and chance may explain the gain. The median did not move.
+The leader stays the slowest voter if it began so. We would next have a strained voter stand after its neighbour, since a slow follower costs less.
+
 ## Cells and machines
 
 A cell's size [already follows its bytes](cell-size.md#cells-that-grow): a region adds cells until each has about 32 MiB of burst. That would give this fleet about 1,400 cells of two sites.
@@ -74,7 +114,6 @@ That must hold for the *slowest* machine: one survivor has 2.5% of this fleet's 
 ## What stopped us
 
 - A slow survivor must still receive and log every byte. A cell could do without it only by committing in one region.
-- On a full uplink, the leader's connection to the far voter stands for up to 0.8 s, while its short ones to the heirs keep the queue full.
 - Three regions take all of a dark region's cells, and heirs on a slow machine get as many records as any. In the fleet those were 2 to 3 s later than their cell's other heirs.
 
 ## Wrong guesses and losses
