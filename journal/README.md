@@ -178,3 +178,4 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Why MUSIC's design does not scale to this job](why-not-music.md): the closest prior system.
 - [Past runs](past-runs.md): the figures of 0.3.0 and before.
 - [Figures of 0.4.0 and 0.5.0](earlier-figures.md): those that the manual gave until 0.6.0.
+- [The timings of 0.6.0](release-timings.md): every run of the release's last measurement, beside 0.5.0 and etcd.
