@@ -150,7 +150,19 @@ Both smaller fleets now pass their checks, with and without loss, though neither
 
 Half of the fleet still asks what 60 machines cannot: whether one-core nodes bear eight regions, and a dark one of 200 sites. We ask 1,500 sites on 500 machines three times: plain, with 1% loss, and with clocks apart and owners paused.
 
+At `3840789c` all three passed, with no violation and no false failover. The third kept the loss.
+
+| Run | Gap p50 / p99 / longest, s | Stall p99, s | Doubts | Failed writes |
+|---|---|---|---|---|
+| Plain | 2.78 / 3.47 / 3.68 | 0.32 | 492 | 0 |
+| 1% loss | 3.41 / 3.96 / 4.10 | 0.72 | 4,338 | 0 |
+| Also clocks 6 s apart, and 12 sites' controllers paused for 10 s | 3.09 / 3.88 / 4.08 | 0.88 | 10,066 | 49 |
+
+Every expiry was committed by 1.7 s in the first two. The rest is the burst, on voters whose one core was up to 85 and 95% busy in the calm. Nodes took under a third of the machines' busy time.
+So the targets of 2.3 and 2.6 s are out of reach while one voter must take a whole cell's values through one such core. Smaller cells did not help at p99.
+
 ## Next
 
-- The grown fleet waits for [its slowest survivors](the-slowest-survivor.md).
-- Leaders still give way in turn on congested links, and sessions at a neighbour seem to poll their first node with reads.
+- The 1,000 machines.
+- A strained voter should stand for leader after its neighbour.
+- Leaders still give way in turn on busy machines.

@@ -28,7 +28,7 @@ import (
 
 // Each release wrote the data folder of a one-site cluster that crashed, and a backup from a little
 // earlier. Those files stay as they are.
-var releases = []string{"0.3.0", "0.4.0", "0.5.0"}
+var releases = []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0"}
 
 const fixtureBytes = 100
 
