@@ -17,19 +17,22 @@ MISTAKE = re.compile(
     r'|(Module "\w+"|"(type\[)?(Fleet|Lab|Cluster)\]?") has no attribute'
     r'|Argument \d to "(until|start|kill|terminate|power_off|wipe|signal)"'
 )
+OTHER_LIBRARY = re.compile(r'(?:\.\.|cases)\W+(\w+)\W+lib"')
 
 
-def library_of(case: Path) -> Path:
-    """A few cases take the library of another area."""
-    named = re.search(r'sys\.path\.insert.*\.\.\W+(\w+)\W+lib"', case.read_text())
-    return HERE / (named[1] if named else case.parent.name) / "lib"
+def libraries_of(case: Path) -> str:
+    """List the folders that a case imports from. It, or its area's library, may take that of another area."""
+    own = case.parent / "lib"
+    lines = (line for file in [case, *own.glob("*.py")] for line in file.read_text().splitlines() if "sys.path" in line)
+    named = [HERE / area / "lib" for line in lines for area in OTHER_LIBRARY.findall(line)]
+    return ":".join(map(str, dict.fromkeys([*named, own, HERE / "lib", HERE.parent / "python"])))
 
 
-def mistakes(library: Path, cases: list[Path]) -> list[str]:
+def mistakes(libraries: str, cases: list[Path]) -> list[str]:
     with tempfile.TemporaryDirectory() as cache:
         done = subprocess.run(
             ["mypy", "--check-untyped-defs", "--scripts-are-modules", "--cache-dir", cache, *cases],
-            env=os.environ | {"MYPYPATH": f"{library}:{HERE}/lib:{HERE.parent}/python"},
+            env=os.environ | {"MYPYPATH": libraries},
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
@@ -41,10 +44,10 @@ def mistakes(library: Path, cases: list[Path]) -> list[str]:
 def main() -> int:
     if not shutil.which("mypy"):
         sys.exit("mypy is not installed")
-    users: dict[Path, list[Path]] = {}
+    users: dict[str, list[Path]] = {}
     for case in sorted(HERE.glob("*/*")):
         if case.is_file() and os.access(case, os.X_OK):
-            users.setdefault(library_of(case), []).append(case)
+            users.setdefault(libraries_of(case), []).append(case)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         found = sorted({line for lines in pool.map(mistakes, users, users.values()) for line in lines})
     print(*found, f"{sum(map(len, users.values()))} cases, {len(found)} mistakes", sep="\n")

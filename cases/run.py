@@ -24,8 +24,8 @@ CASES_PER_LANE = (2, 1, 1)
 MAIN_AREA, SHARE = "failover", 40
 # These fill their cores on purpose, so they run only when they are named, and alone.
 ALONE = "overload"
-# The cases kill a controller to stand for its machine's death, which no node can prove.
-SILENT_DEATHS = {"KESTREL_PRESENCE": "off"}
+# These areas kill a controller to stand for its machine's death, which no node can prove.
+SILENT_DEATHS = {"adoption", "clients", "disks", "failover", "fleet", "history", "moves", "reports", "restore", "wide"}
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
 
@@ -71,9 +71,10 @@ def isolate(argv: list[str], under: list[str], capture: bool) -> subprocess.Comp
     with tempfile.TemporaryDirectory(prefix="case", ignore_cleanup_errors=True) as scratch:
         os.chmod(scratch, 0o1777)
         own = {"CASE_IS_ISOLATED": "1", "PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch}
+        presence = {"KESTREL_PRESENCE": "off"} if Path(argv[0]).parent.name in SILENT_DEATHS else {}
         return subprocess.run(
             command,
-            env=SILENT_DEATHS | os.environ | own,
+            env=presence | os.environ | own,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE if capture else None,
             stderr=subprocess.STDOUT,
