@@ -393,8 +393,10 @@ func (x *FinishUpgradeRequest) GetForce() bool {
 }
 
 type VouchSiteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Also vouches for a disk whose log ends in a broken record, or that last voted in another machine. Saved writes can then be lost.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *VouchSiteRequest) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *VouchSiteRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type Progress struct {
@@ -2677,9 +2686,10 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"kestrel.v1\"E\n" +
 	"\x14FinishUpgradeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"&\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"<\n" +
 	"\x10VouchSiteRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"R\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"R\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +

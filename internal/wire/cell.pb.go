@@ -5651,8 +5651,10 @@ type SavedCell struct {
 	// How many sessions the cell takes, if its records have raised that.
 	Places uint32 `protobuf:"varint,27,opt,name=places,proto3" json:"places,omitempty"`
 	// The sites that have stopped voting since a home here was first followed, oldest first.
-	FormerVoters  []string `protobuf:"bytes,141,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
-	Quotas        *Quotas  `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	FormerVoters []string `protobuf:"bytes,141,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
+	Quotas       *Quotas  `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	// The era of terms that the fences have been raised for.
+	Era           uint64 `protobuf:"varint,290,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5818,6 +5820,13 @@ func (x *SavedCell) GetQuotas() *Quotas {
 		return x.Quotas
 	}
 	return nil
+}
+
+func (x *SavedCell) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -7097,7 +7106,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\atouched\x18< \x01(\x04R\atouched\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x99\x05\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xac\x05\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -7120,7 +7129,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x0ewhole_prefixes\x18\x14 \x01(\bR\rwholePrefixes\x12\x16\n" +
 	"\x06places\x18\x1b \x01(\rR\x06places\x12$\n" +
 	"\rformer_voters\x18\x8d\x01 \x03(\tR\fformerVoters\x12-\n" +
-	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\"Z\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x12\x11\n" +
+	"\x03era\x18\xa2\x02 \x01(\x04R\x03era\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

@@ -87,6 +87,58 @@ func (Trust) EnumDescriptor() ([]byte, []int) {
 	return file_wire_group_proto_rawDescGZIP(), []int{0}
 }
 
+// Suspicion is a sign, short of proof, that a vouch would be wrong although nobody has replaced or restored the disk.
+type Suspicion int32
+
+const (
+	Suspicion_NO_SUSPICION Suspicion = 0
+	// The log ended in a broken record. A power cut can leave that, and so can damage to an acknowledged write.
+	Suspicion_BROKEN_END Suspicion = 1
+	// The disk last had a vote in another machine, which may still have a copy of it and its mark.
+	Suspicion_OTHER_MACHINE Suspicion = 2
+)
+
+// Enum value maps for Suspicion.
+var (
+	Suspicion_name = map[int32]string{
+		0: "NO_SUSPICION",
+		1: "BROKEN_END",
+		2: "OTHER_MACHINE",
+	}
+	Suspicion_value = map[string]int32{
+		"NO_SUSPICION":  0,
+		"BROKEN_END":    1,
+		"OTHER_MACHINE": 2,
+	}
+)
+
+func (x Suspicion) Enum() *Suspicion {
+	p := new(Suspicion)
+	*p = x
+	return p
+}
+
+func (x Suspicion) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Suspicion) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_group_proto_enumTypes[1].Descriptor()
+}
+
+func (Suspicion) Type() protoreflect.EnumType {
+	return &file_wire_group_proto_enumTypes[1]
+}
+
+func (x Suspicion) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Suspicion.Descriptor instead.
+func (Suspicion) EnumDescriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{1}
+}
+
 type Reply_Outcome int32
 
 const (
@@ -135,11 +187,11 @@ func (x Reply_Outcome) String() string {
 }
 
 func (Reply_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_group_proto_enumTypes[1].Descriptor()
+	return file_wire_group_proto_enumTypes[2].Descriptor()
 }
 
 func (Reply_Outcome) Type() protoreflect.EnumType {
-	return &file_wire_group_proto_enumTypes[1]
+	return &file_wire_group_proto_enumTypes[2]
 }
 
 func (x Reply_Outcome) Number() protoreflect.EnumNumber {
@@ -190,11 +242,11 @@ func (x Shortage_Disk) String() string {
 }
 
 func (Shortage_Disk) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_group_proto_enumTypes[2].Descriptor()
+	return file_wire_group_proto_enumTypes[3].Descriptor()
 }
 
 func (Shortage_Disk) Type() protoreflect.EnumType {
-	return &file_wire_group_proto_enumTypes[2]
+	return &file_wire_group_proto_enumTypes[3]
 }
 
 func (x Shortage_Disk) Number() protoreflect.EnumNumber {
@@ -719,6 +771,8 @@ type Request struct {
 	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
 	// With a ping: an operator says that the replica's disk is the one that it last wrote.
 	Vouch bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// The word is to count in spite of a Suspicion.
+	ForceVouch bool `protobuf:"varint,200,opt,name=force_vouch,json=forceVouch,proto3" json:"force_vouch,omitempty"`
 	// With a frame: the followers that were sent a copy.
 	CopiedTo []string `protobuf:"bytes,150,rep,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"`
 	// Spare bytes that are encoded just before the command of such a frame, so that it becomes an entry where it lies.
@@ -879,6 +933,13 @@ func (x *Request) GetPadding() []byte {
 func (x *Request) GetVouch() bool {
 	if x != nil {
 		return x.Vouch
+	}
+	return false
+}
+
+func (x *Request) GetForceVouch() bool {
+	if x != nil {
+		return x.ForceVouch
 	}
 	return false
 }
@@ -1246,7 +1307,10 @@ type ReplicaStatus struct {
 	// This or another of the node's replicas has found its log shorter than a peer has seen it, and this one has had no vote since.
 	WentBack bool `protobuf:"varint,91,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Its mark's file system was replaced between two starts in one boot, as a container's own /dev/shm is.
-	MarkVanished  bool `protobuf:"varint,92,opt,name=mark_vanished,json=markVanished,proto3" json:"mark_vanished,omitempty"`
+	MarkVanished bool      `protobuf:"varint,92,opt,name=mark_vanished,json=markVanished,proto3" json:"mark_vanished,omitempty"`
+	Suspicion    Suspicion `protobuf:"varint,200,opt,name=suspicion,proto3,enum=kestrel.wire.Suspicion" json:"suspicion,omitempty"`
+	// The site keeps the files of a replica that had applied other entries than its group.
+	Forked        bool `protobuf:"varint,201,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1499,20 @@ func (x *ReplicaStatus) GetMarkVanished() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetSuspicion() Suspicion {
+	if x != nil {
+		return x.Suspicion
+	}
+	return Suspicion_NO_SUSPICION
+}
+
+func (x *ReplicaStatus) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
+}
+
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
 type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1514,7 +1592,14 @@ type Heartbeat struct {
 	// The sender leads, and reaches no majority without links that keep losing packets.
 	Lossy bool `protobuf:"varint,89,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// The sender's high-water mark of the receiver.
-	HighWater     *HighWater `protobuf:"bytes,90,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	HighWater *HighWater `protobuf:"bytes,90,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	// The term and the Checkpoint.digest at the index that the sender has applied. Either is zero if unknown.
+	AppliedTerm   uint64 `protobuf:"varint,200,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedDigest uint64 `protobuf:"fixed64,201,opt,name=applied_digest,json=appliedDigest,proto3" json:"applied_digest,omitempty"`
+	// The lineage of the receiver's run, if that has applied other entries than the sender.
+	Differs uint64 `protobuf:"fixed64,202,opt,name=differs,proto3" json:"differs,omitempty"`
+	// The sender is vouched for, and has pledged to no recovery election that leaps since.
+	AwaitsLeap    bool `protobuf:"varint,203,opt,name=awaits_leap,json=awaitsLeap,proto3" json:"awaits_leap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1871,6 +1956,34 @@ func (x *Heartbeat) GetHighWater() *HighWater {
 	return nil
 }
 
+func (x *Heartbeat) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetAppliedDigest() uint64 {
+	if x != nil {
+		return x.AppliedDigest
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDiffers() uint64 {
+	if x != nil {
+		return x.Differs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetAwaitsLeap() bool {
+	if x != nil {
+		return x.AwaitsLeap
+	}
+	return false
+}
+
 // History is what a disk from before stamps can show of whose it is.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2104,11 +2217,13 @@ func (x *Shortage) GetMemory() bool {
 
 // RecoveryElection stands for leader when too few replicas can prove their disks current.
 type RecoveryElection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The term is the first of an era, since the election counts on an operator's word.
+	Leaps         bool `protobuf:"varint,200,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2169,6 +2284,13 @@ func (x *RecoveryElection) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *RecoveryElection) GetLeaps() bool {
+	if x != nil {
+		return x.Leaps
+	}
+	return false
 }
 
 // Pledge is a synced vote for a recovery election.
@@ -2564,7 +2686,9 @@ type Checkpoint struct {
 	// The origin of the last proposal in the state, if that is known. See Pedigree.
 	Origin uint64 `protobuf:"fixed64,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	// By how much the hold of some entry in the state outlasted the usual one.
-	HoldUs        uint64 `protobuf:"varint,6,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
+	HoldUs uint64 `protobuf:"varint,6,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
+	// A running hash of the entries applied, from the first of format 7 on. It is zero before that.
+	Digest        uint64 `protobuf:"fixed64,200,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2641,6 +2765,13 @@ func (x *Checkpoint) GetHoldUs() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Identity is what a replica must remember about itself.
 type Identity struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2664,8 +2795,19 @@ type Identity struct {
 	// With the lineage, it names the run. It is greater than that of every run of the site that was known at the start.
 	Born uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
 	// The latest run of each site that the replica knows to have been offered a vote.
-	Runs          []*Run       `protobuf:"bytes,91,rep,name=runs,proto3" json:"runs,omitempty"`
-	HighWaters    []*HighWater `protobuf:"bytes,92,rep,name=high_waters,json=highWaters,proto3" json:"high_waters,omitempty"`
+	Runs       []*Run       `protobuf:"bytes,91,rep,name=runs,proto3" json:"runs,omitempty"`
+	HighWaters []*HighWater `protobuf:"bytes,92,rep,name=high_waters,json=highWaters,proto3" json:"high_waters,omitempty"`
+	// On disk only: the index that the log and the checkpoint must reach between them. Releases up to 0.6.0 left it zero.
+	Reach uint64 `protobuf:"varint,200,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The disk has been exposed as old, and the replica has had no vote since.
+	WentBack bool `protobuf:"varint,201,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// How many exposures of its node's disk, and of its proofs, the replica has acted on.
+	HeededDisks  uint64 `protobuf:"varint,202,opt,name=heeded_disks,json=heededDisks,proto3" json:"heeded_disks,omitempty"`
+	HeededProofs uint64 `protobuf:"varint,203,opt,name=heeded_proofs,json=heededProofs,proto3" json:"heeded_proofs,omitempty"`
+	// It lasts until the replica has a vote again.
+	Suspicion Suspicion `protobuf:"varint,204,opt,name=suspicion,proto3,enum=kestrel.wire.Suspicion" json:"suspicion,omitempty"`
+	// A hash that names the machine in which the replica last had a vote, or zero.
+	Machine       uint64 `protobuf:"fixed64,205,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2789,6 +2931,48 @@ func (x *Identity) GetHighWaters() []*HighWater {
 		return x.HighWaters
 	}
 	return nil
+}
+
+func (x *Identity) GetReach() uint64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *Identity) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
+}
+
+func (x *Identity) GetHeededDisks() uint64 {
+	if x != nil {
+		return x.HeededDisks
+	}
+	return 0
+}
+
+func (x *Identity) GetHeededProofs() uint64 {
+	if x != nil {
+		return x.HeededProofs
+	}
+	return 0
+}
+
+func (x *Identity) GetSuspicion() Suspicion {
+	if x != nil {
+		return x.Suspicion
+	}
+	return Suspicion_NO_SUSPICION
+}
+
+func (x *Identity) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
 }
 
 // HighWater is the highest index that a site has been heard to apply.
@@ -3470,7 +3654,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xcd\x04\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xef\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -3490,7 +3674,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\x12\x1c\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\x12 \n" +
+	"\vforce_vouch\x18\xc8\x01 \x01(\bR\n" +
+	"forceVouch\x12\x1c\n" +
 	"\tcopied_to\x18\x96\x01 \x03(\tR\bcopiedTo\x12 \n" +
 	"\vheader_room\x18\xf4\x03 \x01(\fR\n" +
 	"headerRoom\"\xbe\x06\n" +
@@ -3533,7 +3719,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xc7\a\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x98\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3557,7 +3743,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x12!\n" +
 	"\fapplied_term\x18Z \x01(\x04R\vappliedTerm\x12\x1b\n" +
 	"\twent_back\x18[ \x01(\bR\bwentBack\x12#\n" +
-	"\rmark_vanished\x18\\ \x01(\bR\fmarkVanished\x1a\xdc\x01\n" +
+	"\rmark_vanished\x18\\ \x01(\bR\fmarkVanished\x126\n" +
+	"\tsuspicion\x18\xc8\x01 \x01(\x0e2\x17.kestrel.wire.SuspicionR\tsuspicion\x12\x17\n" +
+	"\x06forked\x18\xc9\x01 \x01(\bR\x06forked\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -3567,8 +3755,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xcb\n" +
-	"\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xd4\v\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3623,7 +3810,12 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04idle\x18_ \x01(\bR\x04idle\x12\x14\n" +
 	"\x05lossy\x18Y \x01(\bR\x05lossy\x126\n" +
 	"\n" +
-	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWaterB\r\n" +
+	"high_water\x18Z \x01(\v2\x17.kestrel.wire.HighWaterR\thighWater\x12\"\n" +
+	"\fapplied_term\x18\xc8\x01 \x01(\x04R\vappliedTerm\x12&\n" +
+	"\x0eapplied_digest\x18\xc9\x01 \x01(\x06R\rappliedDigest\x12\x19\n" +
+	"\adiffers\x18\xca\x01 \x01(\x06R\adiffers\x12 \n" +
+	"\vawaits_leap\x18\xcb\x01 \x01(\bR\n" +
+	"awaitsLeapB\r\n" +
 	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
@@ -3651,13 +3843,14 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06ENOUGH\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"x\n" +
+	"\tEXHAUSTED\x10\x03\"\x8f\x01\n" +
 	"\x10RecoveryElection\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x94\x01\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x15\n" +
+	"\x05leaps\x18\xc8\x01 \x01(\bR\x05leaps\"\x94\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x1b\n" +
@@ -3689,7 +3882,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
 	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12%\n" +
-	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xb9\x01\n" +
+	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xd2\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3699,7 +3892,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"membership\x12\x16\n" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x06R\x06origin\x12\x17\n" +
-	"\ahold_us\x18\x06 \x01(\x04R\x06holdUs\"\xed\x02\n" +
+	"\ahold_us\x18\x06 \x01(\x04R\x06holdUs\x12\x17\n" +
+	"\x06digest\x18\xc8\x01 \x01(\x06R\x06digest\"\xbf\x04\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3717,7 +3911,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04born\x18Z \x01(\x04R\x04born\x12%\n" +
 	"\x04runs\x18[ \x03(\v2\x11.kestrel.wire.RunR\x04runs\x128\n" +
 	"\vhigh_waters\x18\\ \x03(\v2\x17.kestrel.wire.HighWaterR\n" +
-	"highWaters\"S\n" +
+	"highWaters\x12\x15\n" +
+	"\x05reach\x18\xc8\x01 \x01(\x04R\x05reach\x12\x1c\n" +
+	"\twent_back\x18\xc9\x01 \x01(\bR\bwentBack\x12\"\n" +
+	"\fheeded_disks\x18\xca\x01 \x01(\x04R\vheededDisks\x12$\n" +
+	"\rheeded_proofs\x18\xcb\x01 \x01(\x04R\fheededProofs\x126\n" +
+	"\tsuspicion\x18\xcc\x01 \x01(\x0e2\x17.kestrel.wire.SuspicionR\tsuspicion\x12\x19\n" +
+	"\amachine\x18\xcd\x01 \x01(\x06R\amachine\"S\n" +
 	"\tHighWater\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -3769,7 +3969,12 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"\x06PROVEN\x10\x03\x12\v\n" +
 	"\aFOUNDER\x10\x04\x12\f\n" +
-	"\bOUTDATED\x10\x05B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\bOUTDATED\x10\x05*@\n" +
+	"\tSuspicion\x12\x10\n" +
+	"\fNO_SUSPICION\x10\x00\x12\x0e\n" +
+	"\n" +
+	"BROKEN_END\x10\x01\x12\x11\n" +
+	"\rOTHER_MACHINE\x10\x02B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_group_proto_rawDescOnce sync.Once
@@ -3783,90 +3988,93 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 	return file_wire_group_proto_rawDescData
 }
 
-var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
-	(Reply_Outcome)(0),         // 1: kestrel.wire.Reply.Outcome
-	(Shortage_Disk)(0),         // 2: kestrel.wire.Shortage.Disk
-	(*Envelope)(nil),           // 3: kestrel.wire.Envelope
-	(*Run)(nil),                // 4: kestrel.wire.Run
-	(*LogProbe)(nil),           // 5: kestrel.wire.LogProbe
-	(*Consignment)(nil),        // 6: kestrel.wire.Consignment
-	(*Tombstone)(nil),          // 7: kestrel.wire.Tombstone
-	(*Request)(nil),            // 8: kestrel.wire.Request
-	(*Reply)(nil),              // 9: kestrel.wire.Reply
-	(*DesiredVoters)(nil),      // 10: kestrel.wire.DesiredVoters
-	(*ReplicaStatus)(nil),      // 11: kestrel.wire.ReplicaStatus
-	(*Heartbeat)(nil),          // 12: kestrel.wire.Heartbeat
-	(*History)(nil),            // 13: kestrel.wire.History
-	(*Pedigree)(nil),           // 14: kestrel.wire.Pedigree
-	(*Shortage)(nil),           // 15: kestrel.wire.Shortage
-	(*RecoveryElection)(nil),   // 16: kestrel.wire.RecoveryElection
-	(*Pledge)(nil),             // 17: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 18: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 19: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 20: kestrel.wire.Member
-	(*Membership)(nil),         // 21: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 22: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 23: kestrel.wire.Identity
-	(*HighWater)(nil),          // 24: kestrel.wire.HighWater
-	(*Proposal)(nil),           // 25: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 26: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 27: kestrel.wire.Entry
-	(*Abridgement)(nil),        // 28: kestrel.wire.Abridgement
-	(*LogRecord)(nil),          // 29: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 30: kestrel.wire.ReplicaStatus.Peer
-	(*Withdrawal)(nil),         // 31: kestrel.wire.Withdrawal
+	(Suspicion)(0),             // 1: kestrel.wire.Suspicion
+	(Reply_Outcome)(0),         // 2: kestrel.wire.Reply.Outcome
+	(Shortage_Disk)(0),         // 3: kestrel.wire.Shortage.Disk
+	(*Envelope)(nil),           // 4: kestrel.wire.Envelope
+	(*Run)(nil),                // 5: kestrel.wire.Run
+	(*LogProbe)(nil),           // 6: kestrel.wire.LogProbe
+	(*Consignment)(nil),        // 7: kestrel.wire.Consignment
+	(*Tombstone)(nil),          // 8: kestrel.wire.Tombstone
+	(*Request)(nil),            // 9: kestrel.wire.Request
+	(*Reply)(nil),              // 10: kestrel.wire.Reply
+	(*DesiredVoters)(nil),      // 11: kestrel.wire.DesiredVoters
+	(*ReplicaStatus)(nil),      // 12: kestrel.wire.ReplicaStatus
+	(*Heartbeat)(nil),          // 13: kestrel.wire.Heartbeat
+	(*History)(nil),            // 14: kestrel.wire.History
+	(*Pedigree)(nil),           // 15: kestrel.wire.Pedigree
+	(*Shortage)(nil),           // 16: kestrel.wire.Shortage
+	(*RecoveryElection)(nil),   // 17: kestrel.wire.RecoveryElection
+	(*Pledge)(nil),             // 18: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 19: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 20: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 21: kestrel.wire.Member
+	(*Membership)(nil),         // 22: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 23: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 24: kestrel.wire.Identity
+	(*HighWater)(nil),          // 25: kestrel.wire.HighWater
+	(*Proposal)(nil),           // 26: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 27: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 28: kestrel.wire.Entry
+	(*Abridgement)(nil),        // 29: kestrel.wire.Abridgement
+	(*LogRecord)(nil),          // 30: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 31: kestrel.wire.ReplicaStatus.Peer
+	(*Withdrawal)(nil),         // 32: kestrel.wire.Withdrawal
 }
 var file_wire_group_proto_depIdxs = []int32{
-	26, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	12, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
-	8,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	16, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
-	17, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	18, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	19, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	7,  // 7: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	6,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
-	5,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
-	4,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	31, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
-	8,  // 12: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
-	27, // 13: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
-	26, // 14: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	10, // 15: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	18, // 16: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	1,  // 17: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	11, // 18: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	10, // 19: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	30, // 20: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	15, // 21: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	27, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	13, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
+	9,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	17, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
+	18, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	19, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	20, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	8,  // 7: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	7,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	6,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
+	5,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
+	32, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
+	9,  // 12: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
+	28, // 13: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
+	27, // 14: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	11, // 15: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	19, // 16: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	2,  // 17: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	12, // 18: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	11, // 19: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	31, // 20: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	16, // 21: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 22: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	15, // 23: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 24: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	13, // 25: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	24, // 26: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	14, // 27: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	2,  // 28: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 29: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	22, // 30: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	20, // 31: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	10, // 32: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	4,  // 33: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	21, // 34: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	4,  // 35: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	24, // 36: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	10, // 37: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	27, // 38: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	28, // 39: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	23, // 40: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	27, // 41: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	1,  // 23: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
+	16, // 24: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 25: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	14, // 26: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	25, // 27: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	15, // 28: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	3,  // 29: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 30: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	23, // 31: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	21, // 32: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	11, // 33: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	5,  // 34: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	22, // 35: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	5,  // 36: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	25, // 37: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 38: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	11, // 39: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	28, // 40: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	29, // 41: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	24, // 42: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	28, // 43: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -3881,7 +4089,7 @@ func file_wire_group_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
