@@ -29,6 +29,9 @@
 // neither Work nor Notify would not hear of that, so its record passes to the pool instead, as does
 // one that the owner itself releases after the recall.
 //
+// A record that is passed to a dead waiter or successor keeps its pool, label and failback: they
+// change only once the grant has been delivered.
+//
 // # Bundles and heirs
 //
 // A record that joins a recalled bundle is recalled with it. An heir that queues for one record

@@ -1574,7 +1574,9 @@ type Attach struct {
 	// How far the session has read its stream, whose notices up to there the cell need not keep.
 	Read uint64 `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
 	// Withdraws the leases that the session still has outside its prefixes, with their bundles.
-	Reclaim       bool `protobuf:"varint,6,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	Reclaim bool `protobuf:"varint,6,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	// How far the stream has been sent to a controller that was alive. See Grant.unheard.
+	Heard         uint64 `protobuf:"varint,7,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1649,6 +1651,13 @@ func (x *Attach) GetReclaim() bool {
 		return x.Reclaim
 	}
 	return false
+}
+
+func (x *Attach) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
 }
 
 // Detach ends one attachment as an expiry would. With if_idle it does so only when the session
@@ -2530,7 +2539,9 @@ type Grant struct {
 	// The home's, which for MOVING is the one that it will have.
 	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For MOVING: how much of the session's capacity has left with the records that it had inherited.
-	Inherited     uint32 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited uint32 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// The cell waits for Attach.heard to reach this grant. See SavedRecord.unheard.
+	Unheard       bool `protobuf:"varint,14,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2654,6 +2665,13 @@ func (x *Grant) GetInherited() uint32 {
 		return x.Inherited
 	}
 	return 0
+}
+
+func (x *Grant) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 // Query is the body of a request that reads a cell. The reply's body is an Answer.
@@ -5053,7 +5071,9 @@ type SavedRecord struct {
 	// The lease came by a handoff to its owner's name.
 	Addressed bool `protobuf:"varint,34,opt,name=addressed,proto3" json:"addressed,omitempty"`
 	// The pool out of which the lease took the record, if it was pushed and has not been written.
-	FormerPool    *string `protobuf:"bytes,35,opt,name=former_pool,json=formerPool,proto3,oneof" json:"former_pool,omitempty"`
+	FormerPool *string `protobuf:"bytes,35,opt,name=former_pool,json=formerPool,proto3,oneof" json:"former_pool,omitempty"`
+	// What a pushed grant overwrote, and the end of its session puts back, until the owner has heard of it.
+	Unheard       *Before `protobuf:"bytes,36,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5317,6 +5337,13 @@ func (x *SavedRecord) GetFormerPool() string {
 		return *x.FormerPool
 	}
 	return ""
+}
+
+func (x *SavedRecord) GetUnheard() *Before {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
 }
 
 // Before is what a grant overwrote of a record.
@@ -6628,7 +6655,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tno_return\x18\r \x01(\bR\bnoReturn\x12\x1a\n" +
 	"\bdeclined\x18\x0e \x01(\bR\bdeclined\x12\x1d\n" +
 	"\n" +
-	"owner_only\x18\f \x01(\bR\townerOnly\"\xd9\x01\n" +
+	"owner_only\x18\f \x01(\bR\townerOnly\"\xef\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -6637,7 +6664,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bcapacity\x18\x03 \x01(\rH\x00R\bcapacity\x88\x01\x01\x12%\n" +
 	"\x0etotal_capacity\x18\x04 \x01(\rR\rtotalCapacity\x12\x12\n" +
 	"\x04read\x18\x05 \x01(\x04R\x04read\x12\x18\n" +
-	"\areclaim\x18\x06 \x01(\bR\areclaimB\v\n" +
+	"\areclaim\x18\x06 \x01(\bR\areclaim\x12\x14\n" +
+	"\x05heard\x18\a \x01(\x04R\x05heardB\v\n" +
 	"\t_capacity\"\x97\x01\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
@@ -6727,7 +6755,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
 	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\x12\"\n" +
 	"\foverreaching\x18\x15 \x01(\bR\foverreaching\x12/\n" +
-	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\"\x9a\x03\n" +
+	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\"\xb4\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -6742,7 +6770,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x01(\bR\rbundleFollows\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x12\x14\n" +
 	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\tinherited\x18\r \x01(\rR\tinherited\",\n" +
+	"\tinherited\x18\r \x01(\rR\tinherited\x12\x18\n" +
+	"\aunheard\x18\x0e \x01(\bR\aunheard\",\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
@@ -7021,7 +7050,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\xf1\a\n" +
+	" \x01(\bR\vsharesLease\"\xa1\b\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7064,7 +7093,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"taken_from\x18! \x01(\x06R\ttakenFrom\x12\x1c\n" +
 	"\taddressed\x18\" \x01(\bR\taddressed\x12$\n" +
 	"\vformer_pool\x18# \x01(\tH\x01R\n" +
-	"formerPool\x88\x01\x01B\x0e\n" +
+	"formerPool\x88\x01\x01\x12.\n" +
+	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheardB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
 	"\f_former_pool\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
@@ -7332,23 +7362,24 @@ var file_wire_cell_proto_depIdxs = []int32{
 	48, // 79: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
 	48, // 80: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
 	50, // 81: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 82: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	61, // 83: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	62, // 84: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 85: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 86: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	63, // 87: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	54, // 88: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 89: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	59, // 90: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	58, // 91: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	54, // 92: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25, // 93: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	50, // 82: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	9,  // 83: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	61, // 84: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	62, // 85: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 86: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 87: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	63, // 88: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	54, // 89: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 90: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	59, // 91: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	58, // 92: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	54, // 93: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25, // 94: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }

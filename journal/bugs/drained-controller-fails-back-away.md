@@ -4,6 +4,6 @@
 - **Showed:** after `kestrel drain --site S` or `--controller meter@S`, S's node stopped. A controller of S with `--failback` started again, opened at the neighbour and got its records back.
 - **Cause:** its own site was checked only against the sites that are off duty, and not against operators' drains.
 - **Fix:** nothing fails back to a session while a kept drain holds for its name at its own site.
-- **Left:** such a session is not drained itself, so it can still acquire records and stand by. `drain --controller NAME` reaches it.
+- **Left:** such a session was not drained itself, until [a later fix](neighbours-retirement-benches-standby.md).
 - **Cost:** none.
 - **Test:** `TestNothingFailsBackToADrainedControllerThatOpensElsewhere`.

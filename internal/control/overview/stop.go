@@ -111,7 +111,7 @@ func workObstacles(s *survey, stopping map[string]bool) (found obstacles) {
 			uncounted = append(uncounted, g.ID.String())
 		}
 		for _, attached := range g.stats.GetControllers() {
-			if c := attached.Controller; attached.Held > 0 && stopping[c.GetSite()] {
+			if c := attached.Controller; attached.Held > 0 && stopping[c.BaseSite()] {
 				held += int(attached.Held)
 				owners = append(owners, c.Name+"@"+c.Site)
 			}

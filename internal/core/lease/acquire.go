@@ -92,6 +92,7 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 	if r == nil || r.recalled || r.owner.id != SessionID(operation.Session) {
 		return fenced(operation, acquire.Key, acquire.KeepFence)
 	}
+	s.hear(r)
 	for _, mate := range s.heldLot(r) {
 		s.reindex(mate, func() {
 			mate.commit()
@@ -330,5 +331,5 @@ func (s *State) pass(r *record, to claim) {
 			label = w.bundle
 		}
 	}
-	s.grantLabelled(r, to, passed, label)
+	s.push(r, func() { s.grantLabelled(r, to, passed, label) })
 }

@@ -106,7 +106,7 @@ func (s *State) revive(h *home, step *wire.MoveStep) *wire.Result {
 			}
 			r.parked, r.next = &parkedClaims{}, succession{}
 			r.recalled, r.inherited, r.together, r.gathering = false, false, false, false
-			r.unanswered, r.withdrawn = 0, false
+			r.unanswered, r.withdrawn, r.unheard = 0, false, nil
 		})
 	}
 	s.events.forget(h)

@@ -178,7 +178,7 @@ func TestACancelLeavesAHandedBundleInOnePool(t *testing.T) {
 		"still held":      func(*testCell) {},
 		"part given back": func(c *testCell) { c.letGo("h/1") },
 		"given back":      func(c *testCell) { c.letGo(chain...) },
-		"expired":         func(c *testCell) { c.command(&wire.Command{Expire: c.expiry(2), Deal: deal()}) },
+		"expired":         func(c *testCell) { c.hears(2); c.expires(2) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, late := chainCell(t), inPool("tools", acquire(2, "h/1"))

@@ -22,7 +22,7 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 		stats.Drains = s.saved.Drains
 	}
 	for _, whose := range query.GetCount() {
-		named, counted := drained(whose), &wire.Result{}
+		named, counted := s.drained(whose), &wire.Result{}
 		s.countDrained(whose, counted)
 		counted.Undrained = slices.ContainsFunc(s.attached, func(c *session) bool { return named(c.Controller) && !c.Draining })
 		stats.Counted = append(stats.Counted, counted)

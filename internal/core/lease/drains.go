@@ -14,15 +14,27 @@ const maxDrains = 4096
 // maxRepeatedDrains is how many calls a cell can tell the late attempts of.
 const maxRepeatedDrains = 1024
 
-// drained returns the test of whether a drain names a controller.
-func drained(drain *wire.Drain) func(*wire.Controller) bool {
+// dutySite is the site whose drain is for a controller.
+func (s *State) dutySite(c *wire.Controller) string {
+	if s.has(drainsByOwnSite) {
+		return c.BaseSite()
+	}
+	return c.Site
+}
+
+// drained returns the test of whether a drain names a controller. A session of "nyc" that had to open at "bos" is listed
+// as name@bos, and so answers to that name too. It also hears an undoing for "bos", which may have drained it before format 7.
+func (s *State) drained(drain *wire.Drain) func(*wire.Controller) bool {
 	if len(drain.GetSites()) > 0 {
 		sites := setOf(drain.Sites)
-		return func(c *wire.Controller) bool { return sites[c.Site] }
+		return func(c *wire.Controller) bool { return sites[s.dutySite(c)] }
 	}
 	name, site := drain.GetController(), drain.GetSite()
 	return func(c *wire.Controller) bool {
-		return name+site != "" && (name == "" || name == c.Name || name == fullName(c)) && (site == "" || site == c.Site)
+		own := s.dutySite(c)
+		byName := name == "" || name == c.Name || name == fullName(c) || name == c.Name+"@"+own
+		bySite := site == "" || site == own || site == c.Site && drain.Undo && !drain.OffDuty
+		return name+site != "" && byName && bySite
 	}
 }
 
@@ -43,7 +55,7 @@ func sitesOf(drain *wire.Drain) []string {
 }
 
 func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
-	name, site, named := drain.GetController(), drain.GetSite(), drained(drain)
+	name, site, named := drain.GetController(), drain.GetSite(), s.drained(drain)
 	if s.overtaken(drain) {
 		return failure(wire.Code_CANCELLED, "a later attempt of the call has come first")
 	}
@@ -66,6 +78,7 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 		result.Count = s.countFrozen(named)
 	}
 	for _, c := range s.attached {
+		s.reviewDuty(c)
 		if named(c.Controller) || name+site == "" && c.id == own {
 			switch {
 			case !drain.GetOffDuty():
@@ -112,53 +125,6 @@ func (s *State) keepOffDuty(changed []string, undo bool) {
 	s.saved.OffDuty = sites[max(len(sites)-maxDrains, 0):]
 }
 
-// offDuty reports whether a session's site is.
-func (s *State) offDuty(c *session) bool {
-	return c.Draining && (c.OffDuty || slices.Contains(s.saved.OffDuty, c.Controller.Site))
-}
-
-// awaitedOnDuty reports whether a record has a waiter that would keep it.
-func (s *State) awaitedOnDuty(r *record) bool {
-	return slices.ContainsFunc(r.queue, func(w waiter) bool { return !s.offDuty(w.session) })
-}
-
-// awaitedOnlyOffDuty reports whether a lot has waiters, but none that would keep it, and none that has requested it.
-func (s *State) awaitedOnlyOffDuty(lot []*record) bool {
-	return s.has(offDutyWaitersLast) && slices.ContainsFunc(lot, awaited) &&
-		!slices.ContainsFunc(lot, s.awaitedOnDuty) && !slices.ContainsFunc(lot, requested)
-}
-
-// heirComesFirst reports whether a recalled lot goes past its waiters, which keep their places. If a and b are at
-// drained sites and only b waits, a's record goes straight to the standby that its recall has named.
-func (s *State) heirComesFirst(lot []*record) bool {
-	return s.awaitedOnlyOffDuty(lot) && lot[0].next.inherits
-}
-
-// sendOffDutyWaitersBack spares a lot that leaves a drained site a stay at another. If b is drained too, the queue
-// b c d becomes c d b.
-func (s *State) sendOffDutyWaitersBack(r *record) {
-	if !s.has(offDutyWaitersLast) || r.recalled || !s.offDuty(r.owner.session) {
-		return
-	}
-	place := func(w waiter) int {
-		if s.offDuty(w.session) {
-			return 1
-		}
-		return 0
-	}
-	for _, mate := range matching(s.heldLot(r), awaited) {
-		slices.SortStableFunc(mate.queue, func(a, b waiter) int { return place(a) - place(b) })
-		s.unsaved.record(mate)
-	}
-}
-
-// heedDuty drains a session whose site is off duty, unless it drains anyway.
-func (s *State) heedDuty(c *session) {
-	if !c.Draining && slices.Contains(s.saved.OffDuty, c.Controller.Site) {
-		c.Draining, c.OffDuty = true, true
-	}
-}
-
 // keepDrain saves a drain by name or site, or its undoing, in place of those that it overrules.
 func (s *State) keepDrain(drain *wire.Drain) *wire.Result {
 	kept := slices.DeleteFunc(slices.Clone(s.saved.Drains), func(earlier *wire.Drain) bool { return scopeOf(drain).covers(scopeOf(earlier)) })
@@ -190,7 +156,8 @@ func (s *State) copyDrains(copied *wire.CopyDrains) *wire.Result {
 // keptDrained reports whether a saved drain holds for a controller.
 func (s *State) keptDrained(controller *wire.Controller) bool {
 	for _, drain := range slices.Backward(s.saved.Drains) {
-		if scopeOf(drain).covers(scope{controller.Name, controller.Site}) {
+		named := scopeOf(drain)
+		if named.covers(scope{controller.Name, s.dutySite(controller)}) || named == (scope{controller.Name, controller.Site}) {
 			return !drain.Undo
 		}
 	}

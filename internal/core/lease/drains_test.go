@@ -41,7 +41,7 @@ func TestSavedDrainsSayOfANewSessionWhatBecameOfAnOldOne(t *testing.T) {
 			drain := &wire.Drain{Controller: named[0], Site: named[1], Undo: rapid.Bool().Draw(t, "undo")}
 			c.ok(&wire.Operation{Kind: &wire.Operation_Drain{Drain: drain}})
 			for _, attached := range c.attached {
-				if drained(drain)(attached.Controller) {
+				if New().drained(drain)(attached.Controller) {
 					want[attached] = !drain.Undo
 				}
 				require.Equal(t, want[attached], c.keptDrained(attached.Controller), attached.name)

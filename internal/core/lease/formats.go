@@ -106,3 +106,13 @@ const (
 	// A cell takes a session for each of its records.
 	growingPlaces
 )
+
+// The changes of release 0.7.0.
+const (
+	// A session that ends with a grant of which it never heard leaves the record's pool, label and origin as they were.
+	unheardGrants = change(replica.Format070)
+	// A site's drain is for its own controllers, wherever their sessions were opened.
+	drainsByOwnSite
+	// Waiters at drained sites come after the others, wherever the owner is.
+	offDutyWaitersAlwaysLast
+)

@@ -37,7 +37,7 @@ func (s *State) PlanRecalls(limit int, ready, steady func(SessionID) bool) []*wi
 	return p.recalls
 }
 
-// takesBack reports whether records may fail back to a session. A drain that names a site does not reach those of its
+// takesBack reports whether records may fail back to a session. Before format 7 a site's drain does not reach those of its
 // controllers that had to open elsewhere, but must not be undone by them.
 func (s *State) takesBack(c *session) bool {
 	own := c.Controller.OwnSite
@@ -74,11 +74,11 @@ func (p *plan) failBack(c *session, displaced *recordTree, limit int) {
 					limit -= len(lot)
 				}
 			}
-		case !r.held() || r.bundle == "" && awaited(r) || !p.mayHold(c, r):
+		case !r.held() || r.bundle == "" && p.queueComesBefore(c, r.mates()) || !p.mayHold(c, r):
 		case r.recalled:
 			limit--
 		default:
-			if lot := p.newLot(r); !p.queueComesFirst(lot) && p.mayHold(c, lot...) {
+			if lot := p.newLot(r); !p.queueComesBefore(c, lot) && p.mayHold(c, lot...) {
 				p.add(lot, succession{to: c.id})
 				limit -= len(lot)
 			}
@@ -240,6 +240,8 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 			s.noteEnd(c, wire.Episode_CRASHED, nil)
 			s.forward(c, s.sessions[s.Namesake(c.id, func(SessionID) bool { return true })])
 		} else {
+			// A session that closes is alive, and has what it was sent.
+			s.noteHeard(c, detach.Delivered)
 			s.leaveTo(c)
 			s.noteEnd(c, wire.Episode_CLOSED, nil)
 		}

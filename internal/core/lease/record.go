@@ -43,6 +43,8 @@ type record struct {
 	before *wire.Before
 	// formerPool is the pool out of which a pushed grant took the record, until its first write.
 	formerPool *string
+	// unheard is what a pushed grant overwrote, until its owner has heard of it. It is never changed in place.
+	unheard *wire.Before
 	// unanswered is the opening that has yet to pass the grant to the owner, or zero.
 	unanswered uint64
 	// episode is the one in which the record left its last owner, until it has found its place.
@@ -287,7 +289,7 @@ func (s *State) disown(r *record) {
 		}
 	}
 	r.owner, r.recalled, r.inherited, r.together = claim{}, false, false, false
-	r.unanswered, r.withdrawn, r.addressed = 0, false, false
+	r.unanswered, r.withdrawn, r.addressed, r.unheard = 0, false, false, nil
 }
 
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if
@@ -299,12 +301,15 @@ func (s *State) vacate(r *record, toPool bool) {
 			return
 		}
 		toPool = toPool && r.pool != ""
-		s.pass(r, r.queue[0].claim)
+		s.pass(r, s.inTurn(r)[0].claim)
 		if !s.has(fullCancels) {
 			r.provisional = !toPool && s.has(undoneAcquires)
 		} else if !toPool {
 			// Without this waiter the record would be free.
 			r.before = compact(&wire.Before{Bundle: r.before.GetBundle()})
+			if r.unheard != nil {
+				s.reindex(r, func() { r.unheard = nil })
+			}
 		}
 		s.heedRequests(r)
 	})
@@ -348,7 +353,7 @@ func (s *State) describeGrant(r *record) *wire.Grant { return r.grantWith(s.valu
 func (r *record) grantWith(value []byte) *wire.Grant {
 	return &wire.Grant{
 		Key: r.key, Fence: uint64(r.fence), Value: value, Version: r.version, Bundle: r.bundle,
-		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch,
+		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch, Unheard: r.unheard != nil,
 	}
 }
 

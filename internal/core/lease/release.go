@@ -54,6 +54,7 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 	})) {
 		return result
 	}
+	s.hear(r)
 	if release.Declined && r.owner.acquire == 0 {
 		s.decline(r, release.BundleFences)
 	}
@@ -123,7 +124,7 @@ func (s *State) grantAgain(lot []*record) (granted bool) {
 			how = inherited
 		}
 		formerPool := r.formerPool
-		s.grant(r, r.owner, how)
+		s.push(r, func() { s.grant(r, r.owner, how) })
 		r.formerPool = formerPool
 	}
 	s.arrived(lot)
@@ -240,6 +241,7 @@ func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Res
 	owner := r.owner.session
 	if revoke.Force {
 		s.declineStray(r)
+		s.putBack(r)
 		s.takeFrom(owner, r)
 		s.notePlanned(r, wire.Episode_REVOKE)
 		s.revoked(owner, r)

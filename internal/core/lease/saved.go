@@ -132,7 +132,7 @@ func (r *record) save() *wire.SavedRecord {
 		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
-		Addressed: r.addressed, FormerPool: r.formerPool,
+		Addressed: r.addressed, FormerPool: r.formerPool, Unheard: r.unheard,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -171,6 +171,9 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.unanswered, r.withdrawn, r.takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed
 	if saved.Before != nil {
 		r.before = detached(saved.Before)
+	}
+	if saved.Unheard != nil && saved.Owner != nil {
+		r.unheard = detached(saved.Unheard)
 	}
 	if saved.FormerPool != nil {
 		r.formerPool = new(strings.Clone(*saved.FormerPool))

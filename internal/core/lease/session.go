@@ -32,6 +32,8 @@ type session struct {
 	records *recordTree
 	// waits holds the records for which it is queued, and unanswered those whose grants it may not have had, or are withdrawn.
 	waits, unanswered map[*record]struct{}
+	// unheard holds the records whose grants are.
+	unheard map[*record]struct{}
 
 	held, inherited, recalled int
 	// notices is the stream's, oldest first, and noticeBytes their size.
@@ -54,7 +56,7 @@ func newSession(id SessionID, saved *wire.SavedSession) *session {
 			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
 		},
 		records: btree.NewG(treeDegree, func(a, b *record) bool { return a.position < b.position }),
-		waits:   map[*record]struct{}{}, unanswered: map[*record]struct{}{},
+		waits:   map[*record]struct{}{}, unanswered: map[*record]struct{}{}, unheard: map[*record]struct{}{},
 	}
 }
 
@@ -103,6 +105,11 @@ func (c *session) count(r *record, delta int) {
 		c.unanswered[r] = struct{}{}
 	} else if unanswered {
 		delete(c.unanswered, r)
+	}
+	if r.unheard != nil && delta > 0 {
+		c.unheard[r] = struct{}{}
+	} else if r.unheard != nil {
+		delete(c.unheard, r)
 	}
 }
 
@@ -168,6 +175,8 @@ func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Resu
 	if c == nil {
 		return result
 	}
+	s.noteHeard(c, attach.Heard)
+	s.reviewDuty(c)
 	if s.noteRead(c, attach.Read); attach.Reclaim {
 		s.reclaim(c)
 	}
@@ -238,6 +247,7 @@ func (s *State) end(c *session) {
 	for _, r := range c.awaited() {
 		s.dequeue(r, func(w waiter) bool { return w.session == c })
 	}
+	s.forgetUnheard(c)
 	for len(c.notices) > 0 {
 		s.dropNotice(c)
 	}

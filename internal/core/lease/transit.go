@@ -163,7 +163,7 @@ func (s *State) welcome(h *home, moved *wire.MovedSession) {
 // countDrained adds to the result of a drain by name what shows whether the counts of all cells,
 // which are of different moments, have missed a home.
 func (s *State) countDrained(drain *wire.Drain, result *wire.Result) {
-	named := drained(drain)
+	named := s.drained(drain)
 	result.Frozen = s.countFrozen(named)
 	result.Count = result.Frozen
 	for _, c := range s.attached {

@@ -15,13 +15,13 @@ func (s *State) holdsTogether(lot []*record) bool {
 }
 
 // queueComesFirst reports whether waiters have a say in where a lot goes, though an heir or successor can take it.
-func (s *State) queueComesFirst(lot []*record) bool {
-	if !s.holdsTogether(lot) {
-		return slices.ContainsFunc(lot, awaited)
-	}
-	return slices.ContainsFunc(lot, func(r *record) bool {
-		return slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall || s.takesWhole(w, lot) })
-	})
+func (s *State) queueComesFirst(lot []*record) bool { return s.queueComesBefore(nil, lot) }
+
+// queueComesBefore is queueComesFirst without a session's own places.
+func (s *State) queueComesBefore(c *session, lot []*record) bool {
+	together := s.holdsTogether(lot)
+	rival := func(w waiter) bool { return w.session != c && (!together || w.recall || s.takesWhole(w, lot)) }
+	return slices.ContainsFunc(lot, func(r *record) bool { return slices.ContainsFunc(r.queue, rival) })
 }
 
 // goesToWaiters reports whether none of a lot will use an heir's room.
@@ -58,9 +58,10 @@ func (s *State) passToWaiter(lot []*record) bool {
 	// first finds the record whose next waiter matches, unless that is being handed off.
 	first := func(match func(waiter) bool) (waiter, bool) {
 		for _, r := range lot {
-			i := slices.IndexFunc(r.queue, eligible)
-			if i >= 0 && match(r.queue[i]) {
-				return r.answering(r.queue[i]), !r.next.handed
+			queue := s.inTurn(r)
+			i := slices.IndexFunc(queue, eligible)
+			if i >= 0 && match(queue[i]) {
+				return r.answering(queue[i]), !r.next.handed
 			}
 		}
 		return waiter{}, false
@@ -101,7 +102,7 @@ func (s *State) requestingPool(lot []*record) string {
 func (s *State) passLot(lot []*record, to *session) {
 	together := s.holdsTogether(lot)
 	for _, r := range lot {
-		if together || !awaited(r) || s.takesWhole(r.queue[0], lot) {
+		if together || !awaited(r) || s.takesWhole(s.inTurn(r)[0], lot) {
 			s.pass(r, claim{session: to})
 		} else {
 			s.vacate(r, true)
@@ -118,7 +119,7 @@ func (s *State) grantLot(lot []*record, to claim) {
 		if together || !awaited(r) {
 			return false
 		}
-		w := r.queue[0]
+		w := s.inTurn(r)[0]
 		return !w.recall && w.session != to.session && (!s.has(finalRevokes) || !s.takesWhole(w, lot))
 	})
 	for _, r := range lot {
@@ -133,10 +134,13 @@ func (s *State) grantLot(lot []*record, to claim) {
 
 // inherit gives a record to an heir, which may have queued for it too.
 func (s *State) inherit(r *record, to *session) {
-	if r.awaitedBy(to) {
-		s.pass(r, claim{session: to})
-	} else {
-		s.grant(r, claim{session: to}, inherited)
+	switch heir := (claim{session: to}); {
+	case r.awaitedBy(to):
+		s.pass(r, heir)
+	case r.pool == to.Controller.Pool:
+		s.grant(r, heir, inherited)
+	default:
+		s.push(r, func() { s.grant(r, heir, inherited) })
 	}
 }
 

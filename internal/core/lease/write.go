@@ -160,6 +160,7 @@ func (s *State) put(r *record, value []byte) {
 	r.commit()
 	r.formerPool = nil
 	s.confirm(r)
+	s.hear(r)
 	s.setValue(r, value)
 	s.emit(wire.Event_PUT, r, value)
 }

@@ -251,6 +251,10 @@ func (c *controller) readStream(cell int) {
 				c.hear(cell, grant)
 			}
 			k.position = answer.Position
+			if slices.ContainsFunc(answer.Grants, (*wire.Grant).GetUnheard) {
+				heard := &wire.Attach{Controller: c.spec, Heard: k.position}
+				c.attaching(&operation{body: &wire.Operation{Kind: &wire.Operation_Attach{Attach: heard}}, cell: cell}, func(int, *wire.Result) {})
+			}
 			c.passBarriers(cell)
 			c.settleMoves()
 			r.change(func(core *stream.Caller, u *stream.Subscription) { core.Consumed(u, len(push.Body)) })

@@ -32,6 +32,8 @@ type page struct {
 	// more says that the cell had more to send, and leaving holds the notices of moves.
 	more    bool
 	leaving []*wire.Grant
+	// unheard says that the cell waits to be told of its delivery.
+	unheard bool
 }
 
 // Events implements kestrelv1.OwnershipServer.
@@ -121,6 +123,10 @@ func (s *session) nextPage(stream sleep.Signal) (*kestrelv1.EventsResponse, erro
 	next.response.After = new(l.delivered)
 	l.delivered = next.response.Cursor.Position
 	l.unreported.add(next.response)
+	if next.unheard {
+		l.hearing.due = l.delivered
+		s.reportHeard(l, time.Now())
+	}
 	l.reading.Consumed(next.bytes)
 	s.passBarrier(l)
 	return next.response, nil
@@ -199,8 +205,9 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 		} else if len(answer.Padding) > 0 {
 			events.Padding = answer.Padding
 		}
+		unheard := slices.ContainsFunc(answer.Grants, (*wire.Grant).GetUnheard)
 		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })
-		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving})
+		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving, unheard})
 		s.events.Notify()
 	}
 }

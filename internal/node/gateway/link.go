@@ -40,6 +40,7 @@ type link struct {
 	delivered, newest uint64
 	reading           *reading
 	unreported        unreported
+	hearing           hearing
 	// behind says that the last page was not all that the cell had. The next may hold the rest of a
 	// bundle, or say that a home has left again, so no move may be called over in between.
 	behind bool
@@ -111,6 +112,7 @@ func (s *session) end(l *link, goneAt uint64) {
 	s.stopReading(l)
 	l.sequence, l.barrier, l.withheld, l.delivered, l.newest = 0, 0, confirmed{}, 0, 0
 	l.offered, l.inherited, l.behind, l.leastBarrier, l.unreported = 0, 0, false, 0, unreported{}
+	l.hearing.due = 0
 	s.tell(l)
 	for home, m := range s.moves {
 		if m.link == l {

@@ -87,7 +87,8 @@ func (s *session) declare(l *link) {
 		return
 	}
 	l.declaring = true
-	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{}, func(*link, *wire.Result, error) { l.declaring = false })
+	// The session's last node may have died before it could say what it had delivered.
+	s.attachHeard(l, func(bool) { l.declaring = false })
 }
 
 // reclaimAfter is how long a session has to give back the leases that lie outside its prefixes.

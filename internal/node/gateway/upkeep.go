@@ -52,6 +52,7 @@ func (s *session) upkeep(overdue []group.ID, now time.Time) {
 		s.declare(l)
 		s.reclaim(l, now)
 		s.reportRead(l, now)
+		s.reportHeard(l, now)
 	}
 }
 

@@ -1,0 +1,85 @@
+package lease
+
+import (
+	"cmp"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// A waiter or a successor may be dead already when a record is passed to it. The grant would take the record out of its
+// pool and bundle and end its failback, for a controller that will never act on it. So such a grant is unheard until the
+// owner's node says that it has delivered it, or the owner uses it. If the session ends first, all that is put back.
+//
+// Say that a holds a record for the pool "radios", b of "tools" queues, and their site dies. When a expires, b is granted
+// the record. When b expires, the record is in "radios" again, for whose standbys it waits, and it fails back to a.
+
+// standing is what a grant may overwrite of a record. An unheard grant that is made again counts for nothing.
+func (r *record) standing() *wire.Before {
+	if r.unheard != nil {
+		return r.unheard
+	}
+	return &wire.Before{Pool: r.pool, Bundle: r.bundle, Origin: r.origin, Acquired: r.originAcquire()}
+}
+
+// push is called with the function that starts a pushed lease, which is unheard if the record has lost anything by it.
+func (s *State) push(r *record, start func()) {
+	was := r.standing()
+	start()
+	lost := func(old, now string) bool { return old != "" && old != now }
+	if s.has(unheardGrants) && (lost(was.Pool, r.pool) || lost(was.Bundle, r.bundle) || lost(was.Origin, r.origin)) {
+		s.reindex(r, func() { r.unheard = was })
+	}
+}
+
+// noteHeard takes a node's word for how far a session's stream has reached its controller.
+func (s *State) noteHeard(c *session, position uint64) {
+	for _, r := range inKeyOrder(c.unheard) {
+		if r.position <= position {
+			s.hear(r)
+		}
+	}
+}
+
+// hear makes a grant final, with the rest of its lot, which must stay in one pool.
+func (s *State) hear(r *record) {
+	if r.unheard == nil {
+		return
+	}
+	for _, mate := range s.heldLot(r) {
+		if mate.unheard != nil {
+			s.reindex(mate, func() { mate.unheard = nil })
+		}
+	}
+}
+
+// forgetUnheard comes before a session ends.
+func (s *State) forgetUnheard(c *session) {
+	for _, r := range inKeyOrder(c.unheard) {
+		s.putBack(r)
+	}
+}
+
+// putBack comes before a lease ends that may be unheard. A record that was in no pool stays in its owner's, whose heirs may want it.
+func (s *State) putBack(r *record) {
+	was := r.unheard
+	if was == nil {
+		return
+	}
+	pool := cmp.Or(was.Pool, r.pool)
+	// What the owner's node has given back of the lot must not be left in another pool.
+	for _, mate := range r.gathered(r.owner.id) {
+		if r.together && mate.pool == r.pool {
+			s.reindex(mate, func() { mate.pool = pool })
+			s.outlastCancel(mate)
+		}
+	}
+	s.reindex(r, func() {
+		r.pool, r.origin, r.acquired = pool, was.Origin, was.Acquired
+		// Nothing is left for a cancel or a decline to undo.
+		r.unheard, r.formerPool, r.owner.acquire = nil, nil, 0
+		r.commit()
+	})
+	if r.bundle != was.Bundle {
+		s.regather(r, func() { s.setBundle(r, was.Bundle) })
+	}
+}
