@@ -413,10 +413,12 @@ type BackupSummary struct {
 	WithLedger bool `protobuf:"varint,9,opt,name=with_ledger,json=withLedger,proto3" json:"with_ledger,omitempty"`
 	// Tells apart the clusters that were founded under one ID, or is zero.
 	Incarnation uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// A cluster that has never had a quota takes these with the restore.
+	// A new cluster takes these with the restore, for each prefix that has none.
 	Quotas []*Quota `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	// The command that wrote the file goes on to save changes beside it, so a restore misses them if they are not there.
-	WithChanges   bool `protobuf:"varint,141,opt,name=with_changes,json=withChanges,proto3" json:"with_changes,omitempty"`
+	WithChanges bool `protobuf:"varint,141,opt,name=with_changes,json=withChanges,proto3" json:"with_changes,omitempty"`
+	// The records' lots are named as a feed names them. Releases before 0.7.0 numbered them.
+	LotsByHolder  bool `protobuf:"varint,142,opt,name=lots_by_holder,json=lotsByHolder,proto3" json:"lots_by_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +537,13 @@ func (x *BackupSummary) GetWithChanges() bool {
 	return false
 }
 
+func (x *BackupSummary) GetLotsByHolder() bool {
+	if x != nil {
+		return x.LotsByHolder
+	}
+	return false
+}
+
 type BackupHome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -542,7 +551,12 @@ type BackupHome struct {
 	Records  uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
 	Revision uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The home's records could not be read, so the backup has none of them.
-	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Says how many followed changes have been applied to the home. A restore resumes it only from the same edition.
+	Edition uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
+	// In a restore: the size of the home's keys, and of its values.
+	KeyBytes      uint64 `protobuf:"varint,7,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	ValueBytes    uint64 `protobuf:"varint,8,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +624,27 @@ func (x *BackupHome) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *BackupHome) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *BackupHome) GetKeyBytes() uint64 {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return 0
+}
+
+func (x *BackupHome) GetValueBytes() uint64 {
+	if x != nil {
+		return x.ValueBytes
+	}
+	return 0
 }
 
 type BeginRestoreRequest struct {
@@ -754,7 +789,9 @@ type Intake struct {
 	// The file may not list all the old cluster's homes, so the new one goes on refusing those that it does not know.
 	AwaitsMore bool `protobuf:"varint,16,opt,name=awaits_more,json=awaitsMore,proto3" json:"awaits_more,omitempty"`
 	// The silent sites that may still have a replica of a retired cell. Run `kestrel forget` there before they start again.
-	SitesToWipe   []string `protobuf:"bytes,17,rep,name=sites_to_wipe,json=sitesToWipe,proto3" json:"sites_to_wipe,omitempty"`
+	SitesToWipe []string `protobuf:"bytes,17,rep,name=sites_to_wipe,json=sitesToWipe,proto3" json:"sites_to_wipe,omitempty"`
+	// The node tells the editions of a home apart, which those before 0.7.0 do not.
+	KnowsEditions bool `protobuf:"varint,140,opt,name=knows_editions,json=knowsEditions,proto3" json:"knows_editions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +943,13 @@ func (x *Intake) GetSitesToWipe() []string {
 		return x.SitesToWipe
 	}
 	return nil
+}
+
+func (x *Intake) GetKnowsEditions() bool {
+	if x != nil {
+		return x.KnowsEditions
+	}
+	return false
 }
 
 type RestorePageRequest struct {
@@ -1434,7 +1478,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\b \x01(\x04R\x03lot\"\x97\x03\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\"\xbe\x03\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1450,14 +1494,19 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\vincarnation\x18\n" +
 	" \x01(\x06R\vincarnation\x12*\n" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x11.kestrel.v1.QuotaR\x06quotas\x12\"\n" +
-	"\fwith_changes\x18\x8d\x01 \x01(\bR\vwithChanges\"\x82\x01\n" +
+	"\fwith_changes\x18\x8d\x01 \x01(\bR\vwithChanges\x12%\n" +
+	"\x0elots_by_holder\x18\x8e\x01 \x01(\bR\flotsByHolder\"\xda\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x90\x02\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x18\n" +
+	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1b\n" +
+	"\tkey_bytes\x18\a \x01(\x04R\bkeyBytes\x12\x1f\n" +
+	"\vvalue_bytes\x18\b \x01(\x04R\n" +
+	"valueBytes\"\x90\x02\n" +
 	"\x13BeginRestoreRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x1e\n" +
@@ -1469,7 +1518,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x12\n" +
 	"\x04more\x18\n" +
 	" \x01(\bR\x04more\x121\n" +
-	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xa3\x05\n" +
+	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xcb\x05\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1493,7 +1542,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"superseded\x12\x1f\n" +
 	"\vawaits_more\x18\x10 \x01(\bR\n" +
 	"awaitsMore\x12\"\n" +
-	"\rsites_to_wipe\x18\x11 \x03(\tR\vsitesToWipe\x1a|\n" +
+	"\rsites_to_wipe\x18\x11 \x03(\tR\vsitesToWipe\x12&\n" +
+	"\x0eknows_editions\x18\x8c\x01 \x01(\bR\rknowsEditions\x1a|\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +

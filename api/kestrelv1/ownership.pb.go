@@ -189,7 +189,7 @@ const (
 	// A record that is created with a value begins with this, at version 1. The OWNER of its grant comes next.
 	Change_PUT    Change_Kind = 0
 	Change_DELETE Change_Kind = 1
-	// The record was granted or became unowned. The change carries no value.
+	// The record was granted, became unowned or was relabelled. The change carries no value.
 	Change_OWNER Change_Kind = 2
 )
 
@@ -245,7 +245,7 @@ const (
 	FeedBatch_SYNCED FeedBatch_Kind = 2
 	// Only the position has moved, past changes outside the prefix.
 	FeedBatch_PROGRESS FeedBatch_Kind = 3
-	// Of no home. One comes every second, and as soon as no home is behind.
+	// Of no home. One comes twice a second, and as soon as every home has caught up.
 	FeedBatch_STATUS FeedBatch_Kind = 4
 )
 
@@ -3640,10 +3640,14 @@ func (x *WatchResponse) GetIncarnation() uint32 {
 }
 
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.v1.Change_Kind" json:"kind,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Record        *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.v1.Change_Kind" json:"kind,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Record   *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// For an OWNER of a feed: only the record's pool, bundle or heritage has changed. That takes no revision, so the last one repeats.
+	Relabelled bool `protobuf:"varint,4,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
+	// For a backup, with an OWNER and with a record of a snapshot. Changes that were made in an older format than 0.7.0's have none.
+	Heritage      *Heritage `protobuf:"bytes,5,opt,name=heritage,proto3" json:"heritage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3699,6 +3703,20 @@ func (x *Change) GetRecord() *Record {
 	return nil
 }
 
+func (x *Change) GetRelabelled() bool {
+	if x != nil {
+		return x.Relabelled
+	}
+	return false
+}
+
+func (x *Change) GetHeritage() *Heritage {
+	if x != nil {
+		return x.Heritage
+	}
+	return nil
+}
+
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a certificate: "nyc/", "nyc/billing/", the key space "subscribers.", "*/radios/" in every home, or "" for all.
@@ -3706,7 +3724,11 @@ type FeedRequest struct {
 	// For each home, the position of the last batch that the consumer has applied. A home without one starts with its snapshot.
 	Cursor map[string]string `protobuf:"bytes,2,rep,name=cursor,proto3" json:"cursor,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The homes that exist now and have no position start at the present instead, with an empty snapshot.
-	FromNow       bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// Resumes a call with from_now, in its place: as that, but only for these homes.
+	FromNowHomes []string `protobuf:"bytes,4,rep,name=from_now_homes,json=fromNowHomes,proto3" json:"from_now_homes,omitempty"`
+	// Adds what only a restore needs: each record's heritage, and each home's region.
+	ForBackup     bool `protobuf:"varint,5,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3758,6 +3780,20 @@ func (x *FeedRequest) GetCursor() map[string]string {
 func (x *FeedRequest) GetFromNow() bool {
 	if x != nil {
 		return x.FromNow
+	}
+	return false
+}
+
+func (x *FeedRequest) GetFromNowHomes() []string {
+	if x != nil {
+		return x.FromNowHomes
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetForBackup() bool {
+	if x != nil {
+		return x.ForBackup
 	}
 	return false
 }
@@ -3814,9 +3850,18 @@ type FeedBatch struct {
 	Home     string                 `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
 	Position string                 `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	Changes  []*Change              `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
-	// For STATUS: how many homes have yet to catch up, and the first 100 of them that the node cannot read now.
-	Behind        uint32   `protobuf:"varint,5,opt,name=behind,proto3" json:"behind,omitempty"`
-	Unreachable   []string `protobuf:"bytes,6,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// For STATUS: how many homes may have unsent changes that are over 2 s old, and the first 100 of them that the node
+	// cannot read now. "*" stands for homes that may have been added, if the node cannot find out.
+	Behind      uint32   `protobuf:"varint,5,opt,name=behind,proto3" json:"behind,omitempty"`
+	Unreachable []string `protobuf:"bytes,6,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// For STATUS: when it was made, counted from the start of the call and rounded up. It shows a status that comes late.
+	MadeMs uint64 `protobuf:"varint,7,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
+	// For STATUS, if no home is behind: the batches before it have every write that was acknowledged this long before it was made.
+	AgeMs uint32 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// For the first STATUS of a call with from_now: the homes that existed then.
+	FromNowHomes []string `protobuf:"bytes,9,rep,name=from_now_homes,json=fromNowHomes,proto3" json:"from_now_homes,omitempty"`
+	// For a backup: the region of the home's cell, once in each call and after each change.
+	Region        string `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3893,6 +3938,87 @@ func (x *FeedBatch) GetUnreachable() []string {
 	return nil
 }
 
+func (x *FeedBatch) GetMadeMs() uint64 {
+	if x != nil {
+		return x.MadeMs
+	}
+	return 0
+}
+
+func (x *FeedBatch) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *FeedBatch) GetFromNowHomes() []string {
+	if x != nil {
+		return x.FromNowHomes
+	}
+	return nil
+}
+
+func (x *FeedBatch) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+// Heritage is what a restore needs to know of a record, beyond what its readers see. Both are as in BackupRecord.
+type Heritage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Lot           uint64                 `protobuf:"fixed64,2,opt,name=lot,proto3" json:"lot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heritage) Reset() {
+	*x = Heritage{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heritage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heritage) ProtoMessage() {}
+
+func (x *Heritage) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heritage.ProtoReflect.Descriptor instead.
+func (*Heritage) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Heritage) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Heritage) GetLot() uint64 {
+	if x != nil {
+		return x.Lot
+	}
+	return 0
+}
+
 type LocateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3902,7 +4028,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +4040,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4053,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LocateRequest) GetKey() string {
@@ -3949,7 +4075,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4087,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4100,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LocateResponse) GetCell() string {
@@ -4009,7 +4135,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4147,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4160,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -4059,7 +4185,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4197,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4210,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -4117,7 +4243,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4255,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4268,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -4220,7 +4346,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4358,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4371,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -4272,7 +4398,7 @@ type Creation_Mate struct {
 
 func (x *Creation_Mate) Reset() {
 	*x = Creation_Mate{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4410,7 @@ func (x *Creation_Mate) String() string {
 func (*Creation_Mate) ProtoMessage() {}
 
 func (x *Creation_Mate) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,32 +4761,44 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x12.kestrel.v1.ChangeR\achanges\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
 	"\vincarnation\x18\x03 \x01(\rH\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\xa5\x01\n" +
+	"\f_incarnation\"\xf7\x01\n" +
 	"\x06Change\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.kestrel.v1.Change.KindR\x04kind\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12*\n" +
-	"\x06record\x18\x03 \x01(\v2\x12.kestrel.v1.RecordR\x06record\"&\n" +
+	"\x06record\x18\x03 \x01(\v2\x12.kestrel.v1.RecordR\x06record\x12\x1e\n" +
+	"\n" +
+	"relabelled\x18\x04 \x01(\bR\n" +
+	"relabelled\x120\n" +
+	"\bheritage\x18\x05 \x01(\v2\x14.kestrel.v1.HeritageR\bheritage\"&\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xb8\x01\n" +
+	"\x05OWNER\x10\x02\"\xfd\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12;\n" +
 	"\x06cursor\x18\x02 \x03(\v2#.kestrel.v1.FeedRequest.CursorEntryR\x06cursor\x12\x19\n" +
-	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x1a9\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x12$\n" +
+	"\x0efrom_now_homes\x18\x04 \x03(\tR\ffromNowHomes\x12\x1d\n" +
+	"\n" +
+	"for_backup\x18\x05 \x01(\bR\tforBackup\x1a9\n" +
 	"\vCursorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
 	"\fFeedResponse\x12/\n" +
-	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\x9c\x02\n" +
+	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\x8a\x03\n" +
 	"\tFeedBatch\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.kestrel.v1.FeedBatch.KindR\x04kind\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\tR\bposition\x12,\n" +
 	"\achanges\x18\x04 \x03(\v2\x12.kestrel.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06behind\x18\x05 \x01(\rR\x06behind\x12 \n" +
-	"\vunreachable\x18\x06 \x03(\tR\vunreachable\"G\n" +
+	"\vunreachable\x18\x06 \x03(\tR\vunreachable\x12\x17\n" +
+	"\amade_ms\x18\a \x01(\x04R\x06madeMs\x12\x15\n" +
+	"\x06age_ms\x18\b \x01(\rR\x05ageMs\x12$\n" +
+	"\x0efrom_now_homes\x18\t \x03(\tR\ffromNowHomes\x12\x16\n" +
+	"\x06region\x18\n" +
+	" \x01(\tR\x06region\"G\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGES\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01\x12\n" +
@@ -4668,7 +4806,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06SYNCED\x10\x02\x12\f\n" +
 	"\bPROGRESS\x10\x03\x12\n" +
 	"\n" +
-	"\x06STATUS\x10\x04\"!\n" +
+	"\x06STATUS\x10\x04\"4\n" +
+	"\bHeritage\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
+	"\x03lot\x18\x02 \x01(\x06R\x03lot\"!\n" +
 	"\rLocateRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"T\n" +
 	"\x0eLocateResponse\x12\x12\n" +
@@ -4731,7 +4872,7 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
@@ -4782,14 +4923,15 @@ var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(*FeedRequest)(nil),            // 46: kestrel.v1.FeedRequest
 	(*FeedResponse)(nil),           // 47: kestrel.v1.FeedResponse
 	(*FeedBatch)(nil),              // 48: kestrel.v1.FeedBatch
-	(*LocateRequest)(nil),          // 49: kestrel.v1.LocateRequest
-	(*LocateResponse)(nil),         // 50: kestrel.v1.LocateResponse
-	(*RevokeRequest)(nil),          // 51: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 52: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),           // 53: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),          // 54: kestrel.v1.DrainResponse
-	(*Creation_Mate)(nil),          // 55: kestrel.v1.Creation.Mate
-	nil,                            // 56: kestrel.v1.FeedRequest.CursorEntry
+	(*Heritage)(nil),               // 49: kestrel.v1.Heritage
+	(*LocateRequest)(nil),          // 50: kestrel.v1.LocateRequest
+	(*LocateResponse)(nil),         // 51: kestrel.v1.LocateResponse
+	(*RevokeRequest)(nil),          // 52: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 53: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 54: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 55: kestrel.v1.DrainResponse
+	(*Creation_Mate)(nil),          // 56: kestrel.v1.Creation.Mate
+	nil,                            // 57: kestrel.v1.FeedRequest.CursorEntry
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -4800,7 +4942,7 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	1,  // 5: kestrel.v1.SessionEvent.kind:type_name -> kestrel.v1.SessionEvent.Kind
 	14, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
 	18, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
-	55, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
+	56, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
 	14, // 9: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
 	5,  // 10: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
 	30, // 11: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
@@ -4821,55 +4963,56 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	45, // 26: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
 	2,  // 27: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
 	37, // 28: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	56, // 29: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
-	48, // 30: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
-	3,  // 31: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
-	45, // 32: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
-	6,  // 33: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	8,  // 34: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	8,  // 35: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	11, // 36: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	15, // 37: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	17, // 38: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	20, // 39: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	22, // 40: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	24, // 41: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	26, // 42: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	28, // 43: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	31, // 44: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	33, // 45: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	38, // 46: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	40, // 47: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	43, // 48: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	46, // 49: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	49, // 50: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	51, // 51: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	53, // 52: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	7,  // 53: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	9,  // 54: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	9,  // 55: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	12, // 56: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	16, // 57: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	19, // 58: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	21, // 59: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	23, // 60: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	25, // 61: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	27, // 62: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	29, // 63: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	32, // 64: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	35, // 65: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	39, // 66: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	42, // 67: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	44, // 68: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	47, // 69: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	50, // 70: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	52, // 71: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	54, // 72: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	53, // [53:73] is the sub-list for method output_type
-	33, // [33:53] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	49, // 29: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
+	57, // 30: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	48, // 31: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
+	3,  // 32: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
+	45, // 33: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
+	6,  // 34: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	8,  // 35: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	8,  // 36: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	11, // 37: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	15, // 38: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	17, // 39: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	20, // 40: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	22, // 41: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	24, // 42: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	26, // 43: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	28, // 44: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	31, // 45: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	33, // 46: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	38, // 47: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	40, // 48: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	43, // 49: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	46, // 50: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	50, // 51: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	52, // 52: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	54, // 53: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	7,  // 54: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	9,  // 55: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	9,  // 56: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	12, // 57: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	16, // 58: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	19, // 59: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	21, // 60: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	23, // 61: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	25, // 62: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	27, // 63: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	29, // 64: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	32, // 65: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	35, // 66: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	39, // 67: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	42, // 68: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	44, // 69: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	47, // 70: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	51, // 71: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	53, // 72: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	55, // 73: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	54, // [54:74] is the sub-list for method output_type
+	34, // [34:54] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -4897,7 +5040,7 @@ func file_kestrel_v1_ownership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

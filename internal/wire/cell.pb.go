@@ -300,7 +300,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type HomeState_Phase int32
@@ -355,7 +355,7 @@ func (x HomeState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HomeState_Phase.Descriptor instead.
 func (HomeState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Command is the body of a request that changes a cell. The reply's body is a Results.
@@ -2879,7 +2879,9 @@ type ListQuery struct {
 	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	Values bool   `protobuf:"varint,5,opt,name=values,proto3" json:"values,omitempty"`
 	// Only records that wait for an heir.
-	Waiting       bool `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting bool `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The records are as their events have left them, and have their heritage.
+	ForFeed       bool `protobuf:"varint,140,opt,name=for_feed,json=forFeed,proto3" json:"for_feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2954,13 @@ func (x *ListQuery) GetValues() bool {
 func (x *ListQuery) GetWaiting() bool {
 	if x != nil {
 		return x.Waiting
+	}
+	return false
+}
+
+func (x *ListQuery) GetForFeed() bool {
+	if x != nil {
+		return x.ForFeed
 	}
 	return false
 }
@@ -3033,8 +3042,10 @@ type WatchQuery struct {
 	// Holds at least "home/".
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	After  uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// The answer ends between two batches, and its changes of owner name the record's bundle and pool.
-	Whole         bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The answer ends between two batches, and its changes of owner have the record's heritage.
+	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// If set, an answer that reaches the home's last event goes on with the relabellings after this number.
+	Relabelled    *uint64 `protobuf:"varint,140,opt,name=relabelled,proto3,oneof" json:"relabelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3090,6 +3101,13 @@ func (x *WatchQuery) GetWhole() bool {
 	return false
 }
 
+func (x *WatchQuery) GetRelabelled() uint64 {
+	if x != nil && x.Relabelled != nil {
+		return *x.Relabelled
+	}
+	return 0
+}
+
 // FeedQuery reads the events of several homes of one cell. Answer.parts has an answer for each, or if that has more for the first few.
 type FeedQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3143,11 +3161,13 @@ type FeedPosition struct {
 	Revision    uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// During the snapshot, the consumer has the keys up to `settled` as of the revision, and those
 	// from there up to `listed`, or with `listed_all` to the end, as of `listed_at`.
-	InSnapshot    bool   `protobuf:"varint,4,opt,name=in_snapshot,json=inSnapshot,proto3" json:"in_snapshot,omitempty"`
-	Settled       string `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
-	Listed        string `protobuf:"bytes,6,opt,name=listed,proto3" json:"listed,omitempty"`
-	ListedAll     bool   `protobuf:"varint,7,opt,name=listed_all,json=listedAll,proto3" json:"listed_all,omitempty"`
-	ListedAt      uint64 `protobuf:"varint,8,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	InSnapshot bool   `protobuf:"varint,4,opt,name=in_snapshot,json=inSnapshot,proto3" json:"in_snapshot,omitempty"`
+	Settled    string `protobuf:"bytes,5,opt,name=settled,proto3" json:"settled,omitempty"`
+	Listed     string `protobuf:"bytes,6,opt,name=listed,proto3" json:"listed,omitempty"`
+	ListedAll  bool   `protobuf:"varint,7,opt,name=listed_all,json=listedAll,proto3" json:"listed_all,omitempty"`
+	ListedAt   uint64 `protobuf:"varint,8,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	// The number up to which the consumer has the relabellings.
+	Relabelled    uint64 `protobuf:"varint,9,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3234,6 +3254,13 @@ func (x *FeedPosition) GetListedAll() bool {
 func (x *FeedPosition) GetListedAt() uint64 {
 	if x != nil {
 		return x.ListedAt
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetRelabelled() uint64 {
+	if x != nil {
+		return x.Relabelled
 	}
 	return 0
 }
@@ -3623,8 +3650,10 @@ type Answer struct {
 	// Of a list of one home: as in HomeState.
 	Followed bool `protobuf:"varint,141,opt,name=followed,proto3" json:"followed,omitempty"`
 	// Of history that the replica lacks: the earlier cell in which the home had the next event, or else this cell's former voters.
-	EarlierCell   uint64   `protobuf:"varint,142,opt,name=earlier_cell,json=earlierCell,proto3" json:"earlier_cell,omitempty"`
-	FormerVoters  []string `protobuf:"bytes,143,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
+	EarlierCell  uint64   `protobuf:"varint,142,opt,name=earlier_cell,json=earlierCell,proto3" json:"earlier_cell,omitempty"`
+	FormerVoters []string `protobuf:"bytes,143,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
+	// Of a list of one home: any later relabelling has a higher number.
+	Relabelled    uint64 `protobuf:"varint,144,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3813,6 +3842,13 @@ func (x *Answer) GetFormerVoters() []string {
 	return nil
 }
 
+func (x *Answer) GetRelabelled() uint64 {
+	if x != nil {
+		return x.Relabelled
+	}
+	return 0
+}
+
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3821,10 +3857,12 @@ type Record struct {
 	// name@site, or empty.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The last fence granted.
-	Fence         uint64   `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
-	Bundle        string   `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	Pool          string   `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
-	Queue         []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
+	Fence  uint64   `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	Bundle string   `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Pool   string   `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
+	Queue  []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
+	// Only for a feed.
+	Heritage      *Heritage `protobuf:"bytes,140,opt,name=heritage,proto3" json:"heritage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3915,20 +3953,82 @@ func (x *Record) GetQueue() []string {
 	return nil
 }
 
+func (x *Record) GetHeritage() *Heritage {
+	if x != nil {
+		return x.Heritage
+	}
+	return nil
+}
+
+// Heritage is what a backup keeps of a record, beyond what its readers see.
+type Heritage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Lot           uint64                 `protobuf:"fixed64,2,opt,name=lot,proto3" json:"lot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heritage) Reset() {
+	*x = Heritage{}
+	mi := &file_wire_cell_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heritage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heritage) ProtoMessage() {}
+
+func (x *Heritage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heritage.ProtoReflect.Descriptor instead.
+func (*Heritage) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Heritage) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Heritage) GetLot() uint64 {
+	if x != nil {
+		return x.Lot
+	}
+	return 0
+}
+
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Kind     Event_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.wire.Event_Kind" json:"kind,omitempty"`
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Record   *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// It is of the same batch as the answer's event before it.
-	Joined        bool `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`
+	Joined bool `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`
+	// Numbers a change of labels alone, which comes as an OWNER with the home's latest revision.
+	Relabelling   *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4040,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4053,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -3980,6 +4080,67 @@ func (x *Event) GetRecord() *Record {
 func (x *Event) GetJoined() bool {
 	if x != nil {
 		return x.Joined
+	}
+	return false
+}
+
+func (x *Event) GetRelabelling() *Relabelling {
+	if x != nil {
+		return x.Relabelling
+	}
+	return nil
+}
+
+// Relabelling is a change to a record's pool, bundle or heritage that came with no event.
+type Relabelling struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The pool or the bundle has changed, which readers see.
+	Visible       bool `protobuf:"varint,2,opt,name=visible,proto3" json:"visible,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relabelling) Reset() {
+	*x = Relabelling{}
+	mi := &file_wire_cell_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relabelling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relabelling) ProtoMessage() {}
+
+func (x *Relabelling) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relabelling.ProtoReflect.Descriptor instead.
+func (*Relabelling) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Relabelling) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Relabelling) GetVisible() bool {
+	if x != nil {
+		return x.Visible
 	}
 	return false
 }
@@ -4020,7 +4181,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4193,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4206,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Stats) GetOffDuty() []string {
@@ -4213,7 +4374,7 @@ type HomeState struct {
 
 func (x *HomeState) Reset() {
 	*x = HomeState{}
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4386,7 @@ func (x *HomeState) String() string {
 func (*HomeState) ProtoMessage() {}
 
 func (x *HomeState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4399,7 @@ func (x *HomeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeState.ProtoReflect.Descriptor instead.
 func (*HomeState) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HomeState) GetName() string {
@@ -4377,7 +4538,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4550,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4563,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{37}
+	return file_wire_cell_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportPage) GetAfter() string {
@@ -4512,7 +4673,7 @@ type MovedSession struct {
 
 func (x *MovedSession) Reset() {
 	*x = MovedSession{}
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4685,7 @@ func (x *MovedSession) String() string {
 func (*MovedSession) ProtoMessage() {}
 
 func (x *MovedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4698,7 @@ func (x *MovedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedSession.ProtoReflect.Descriptor instead.
 func (*MovedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{38}
+	return file_wire_cell_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MovedSession) GetSession() uint64 {
@@ -4600,7 +4761,7 @@ type Voided struct {
 
 func (x *Voided) Reset() {
 	*x = Voided{}
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4773,7 @@ func (x *Voided) String() string {
 func (*Voided) ProtoMessage() {}
 
 func (x *Voided) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4786,7 @@ func (x *Voided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voided.ProtoReflect.Descriptor instead.
 func (*Voided) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{39}
+	return file_wire_cell_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Voided) GetHome() string {
@@ -4691,7 +4852,7 @@ type SessionRound struct {
 
 func (x *SessionRound) Reset() {
 	*x = SessionRound{}
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4703,7 +4864,7 @@ func (x *SessionRound) String() string {
 func (*SessionRound) ProtoMessage() {}
 
 func (x *SessionRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4716,7 +4877,7 @@ func (x *SessionRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRound.ProtoReflect.Descriptor instead.
 func (*SessionRound) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{40}
+	return file_wire_cell_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SessionRound) GetSession() uint64 {
@@ -4787,7 +4948,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4960,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4973,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{41}
+	return file_wire_cell_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Deal) GetHeirs() []*Deal_Heir {
@@ -4843,7 +5004,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4855,7 +5016,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4868,7 +5029,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{42}
+	return file_wire_cell_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recall) GetKey() string {
@@ -4920,7 +5081,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4932,7 +5093,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4945,7 +5106,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{43}
+	return file_wire_cell_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Claim) GetSession() uint64 {
@@ -5073,14 +5234,16 @@ type SavedRecord struct {
 	// The pool out of which the lease took the record, if it was pushed and has not been written.
 	FormerPool *string `protobuf:"bytes,35,opt,name=former_pool,json=formerPool,proto3,oneof" json:"former_pool,omitempty"`
 	// What a pushed grant overwrote, and the end of its session puts back, until the owner has heard of it.
-	Unheard       *Before `protobuf:"bytes,36,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard *Before `protobuf:"bytes,36,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// The last change of labels, unless an event has told of it since.
+	Relabelling   *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedRecord) Reset() {
 	*x = SavedRecord{}
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5255,7 @@ func (x *SavedRecord) String() string {
 func (*SavedRecord) ProtoMessage() {}
 
 func (x *SavedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5268,7 @@ func (x *SavedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRecord.ProtoReflect.Descriptor instead.
 func (*SavedRecord) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{44}
+	return file_wire_cell_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SavedRecord) GetKey() string {
@@ -5346,6 +5509,13 @@ func (x *SavedRecord) GetUnheard() *Before {
 	return nil
 }
 
+func (x *SavedRecord) GetRelabelling() *Relabelling {
+	if x != nil {
+		return x.Relabelling
+	}
+	return nil
+}
+
 // Before is what a grant overwrote of a record.
 type Before struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5360,7 +5530,7 @@ type Before struct {
 
 func (x *Before) Reset() {
 	*x = Before{}
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5372,7 +5542,7 @@ func (x *Before) String() string {
 func (*Before) ProtoMessage() {}
 
 func (x *Before) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5385,7 +5555,7 @@ func (x *Before) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Before.ProtoReflect.Descriptor instead.
 func (*Before) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{45}
+	return file_wire_cell_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Before) GetPool() string {
@@ -5464,7 +5634,7 @@ type SavedSession struct {
 
 func (x *SavedSession) Reset() {
 	*x = SavedSession{}
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5476,7 +5646,7 @@ func (x *SavedSession) String() string {
 func (*SavedSession) ProtoMessage() {}
 
 func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5489,7 +5659,7 @@ func (x *SavedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
 func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{46}
+	return file_wire_cell_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SavedSession) GetController() *Controller {
@@ -5688,7 +5858,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5700,7 +5870,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5713,7 +5883,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{47}
+	return file_wire_cell_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SavedCell) GetFence() uint64 {
@@ -5868,7 +6038,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +6050,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +6063,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{48}
+	return file_wire_cell_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SavedReceipts) GetIds() []uint64 {
@@ -5937,7 +6107,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5949,7 +6119,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5962,7 +6132,7 @@ func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Lots.ProtoReflect.Descriptor instead.
 func (*Stats_Lots) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *Stats_Lots) GetSize() uint32 {
@@ -6020,7 +6190,7 @@ type Stats_Holdings struct {
 
 func (x *Stats_Holdings) Reset() {
 	*x = Stats_Holdings{}
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6032,7 +6202,7 @@ func (x *Stats_Holdings) String() string {
 func (*Stats_Holdings) ProtoMessage() {}
 
 func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6045,7 +6215,7 @@ func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Holdings.ProtoReflect.Descriptor instead.
 func (*Stats_Holdings) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37, 1}
 }
 
 func (x *Stats_Holdings) GetSite() string {
@@ -6085,7 +6255,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[51]
+	mi := &file_wire_cell_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6097,7 +6267,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[51]
+	mi := &file_wire_cell_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6110,7 +6280,7 @@ func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Attached.ProtoReflect.Descriptor instead.
 func (*Stats_Attached) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 2}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37, 2}
 }
 
 func (x *Stats_Attached) GetSession() uint64 {
@@ -6180,7 +6350,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[52]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6192,7 +6362,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[52]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6205,7 +6375,7 @@ func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool.ProtoReflect.Descriptor instead.
 func (*Stats_Pool) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 3}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37, 3}
 }
 
 func (x *Stats_Pool) GetName() string {
@@ -6276,7 +6446,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[53]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6288,7 +6458,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[53]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6301,7 +6471,7 @@ func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Room.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Room) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 3, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37, 3, 0}
 }
 
 func (x *Stats_Pool_Room) GetSite() string {
@@ -6374,7 +6544,7 @@ type Stats_Pool_Share struct {
 
 func (x *Stats_Pool_Share) Reset() {
 	*x = Stats_Pool_Share{}
-	mi := &file_wire_cell_proto_msgTypes[54]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6386,7 +6556,7 @@ func (x *Stats_Pool_Share) String() string {
 func (*Stats_Pool_Share) ProtoMessage() {}
 
 func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[54]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6399,7 +6569,7 @@ func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Share.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Share) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 3, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37, 3, 1}
 }
 
 func (x *Stats_Pool_Share) GetRegion() string {
@@ -6441,7 +6611,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[55]
+	mi := &file_wire_cell_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6453,7 +6623,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[55]
+	mi := &file_wire_cell_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6466,7 +6636,7 @@ func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal_Heir.ProtoReflect.Descriptor instead.
 func (*Deal_Heir) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{41, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *Deal_Heir) GetSession() uint64 {
@@ -6493,7 +6663,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[56]
+	mi := &file_wire_cell_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6505,7 +6675,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[56]
+	mi := &file_wire_cell_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6518,7 +6688,7 @@ func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession_Notice.ProtoReflect.Descriptor instead.
 func (*SavedSession_Notice) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{46, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *SavedSession_Notice) GetPosition() uint64 {
@@ -6787,28 +6957,33 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12.\n" +
 	"\x04feed\x18\x8c\x01 \x01(\v2\x17.kestrel.wire.FeedQueryH\x00R\x04feed\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
-	"\x04kind\"\x97\x01\n" +
+	"\x04kind\"\xb3\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06values\x18\x05 \x01(\bR\x06values\x12\x18\n" +
-	"\awaiting\x18\x06 \x01(\bR\awaiting\"\x82\x01\n" +
+	"\awaiting\x18\x06 \x01(\bR\awaiting\x12\x1a\n" +
+	"\bfor_feed\x18\x8c\x01 \x01(\bR\aforFeed\"\x82\x01\n" +
 	"\vStreamQuery\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12#\n" +
-	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\"P\n" +
+	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\"\x85\x01\n" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05whole\x18\x03 \x01(\bR\x05whole\";\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12$\n" +
+	"\n" +
+	"relabelled\x18\x8c\x01 \x01(\x04H\x00R\n" +
+	"relabelled\x88\x01\x01B\r\n" +
+	"\v_relabelled\";\n" +
 	"\tFeedQuery\x12.\n" +
-	"\x05homes\x18\x01 \x03(\v2\x18.kestrel.wire.WatchQueryR\x05homes\"\xf7\x01\n" +
+	"\x05homes\x18\x01 \x03(\v2\x18.kestrel.wire.WatchQueryR\x05homes\"\x97\x02\n" +
 	"\fFeedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x1a\n" +
@@ -6819,7 +6994,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06listed\x18\x06 \x01(\tR\x06listed\x12\x1d\n" +
 	"\n" +
 	"listed_all\x18\a \x01(\bR\tlistedAll\x12\x1b\n" +
-	"\tlisted_at\x18\b \x01(\x04R\blistedAt\"\x81\x01\n" +
+	"\tlisted_at\x18\b \x01(\x04R\blistedAt\x12\x1e\n" +
+	"\n" +
+	"relabelled\x18\t \x01(\x04R\n" +
+	"relabelled\"\x81\x01\n" +
 	"\x0eHistoryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12.\n" +
@@ -6845,7 +7023,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\x83\x06\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xa4\x06\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -6870,7 +7048,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05parts\x18\x8c\x01 \x03(\v2\x14.kestrel.wire.AnswerR\x05parts\x12\x1b\n" +
 	"\bfollowed\x18\x8d\x01 \x01(\bR\bfollowed\x12\"\n" +
 	"\fearlier_cell\x18\x8e\x01 \x01(\x04R\vearlierCell\x12$\n" +
-	"\rformer_voters\x18\x8f\x01 \x03(\tR\fformerVoters\"\xb8\x01\n" +
+	"\rformer_voters\x18\x8f\x01 \x03(\tR\fformerVoters\x12\x1f\n" +
+	"\n" +
+	"relabelled\x18\x90\x01 \x01(\x04R\n" +
+	"relabelled\"\xed\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -6879,17 +7060,25 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
-	"\x05queue\x18\b \x03(\tR\x05queue\"\xbf\x01\n" +
+	"\x05queue\x18\b \x03(\tR\x05queue\x123\n" +
+	"\bheritage\x18\x8c\x01 \x01(\v2\x16.kestrel.wire.HeritageR\bheritage\"4\n" +
+	"\bHeritage\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
+	"\x03lot\x18\x02 \x01(\x06R\x03lot\"\xfd\x01\n" +
 	"\x05Event\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Event.KindR\x04kind\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
 	"\x06record\x18\x03 \x01(\v2\x14.kestrel.wire.RecordR\x06record\x12\x16\n" +
-	"\x06joined\x18\x04 \x01(\bR\x06joined\"&\n" +
+	"\x06joined\x18\x04 \x01(\bR\x06joined\x12<\n" +
+	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabelling\"&\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xa7\x0e\n" +
+	"\x05OWNER\x10\x02\"?\n" +
+	"\vRelabelling\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
+	"\avisible\x18\x02 \x01(\bR\avisible\"\xa7\x0e\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12\x1f\n" +
 	"\vduty_orders\x18, \x01(\x04R\n" +
@@ -7050,7 +7239,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\xa1\b\n" +
+	" \x01(\bR\vsharesLease\"\xdf\b\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7094,7 +7283,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\taddressed\x18\" \x01(\bR\taddressed\x12$\n" +
 	"\vformer_pool\x18# \x01(\tH\x01R\n" +
 	"formerPool\x88\x01\x01\x12.\n" +
-	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheardB\x0e\n" +
+	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheard\x12<\n" +
+	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabellingB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
 	"\f_former_pool\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
@@ -7205,7 +7395,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -7246,47 +7436,49 @@ var file_wire_cell_proto_goTypes = []any{
 	(*ExportQuery)(nil),         // 36: kestrel.wire.ExportQuery
 	(*Answer)(nil),              // 37: kestrel.wire.Answer
 	(*Record)(nil),              // 38: kestrel.wire.Record
-	(*Event)(nil),               // 39: kestrel.wire.Event
-	(*Stats)(nil),               // 40: kestrel.wire.Stats
-	(*HomeState)(nil),           // 41: kestrel.wire.HomeState
-	(*ExportPage)(nil),          // 42: kestrel.wire.ExportPage
-	(*MovedSession)(nil),        // 43: kestrel.wire.MovedSession
-	(*Voided)(nil),              // 44: kestrel.wire.Voided
-	(*SessionRound)(nil),        // 45: kestrel.wire.SessionRound
-	(*Deal)(nil),                // 46: kestrel.wire.Deal
-	(*Recall)(nil),              // 47: kestrel.wire.Recall
-	(*Claim)(nil),               // 48: kestrel.wire.Claim
-	(*SavedRecord)(nil),         // 49: kestrel.wire.SavedRecord
-	(*Before)(nil),              // 50: kestrel.wire.Before
-	(*SavedSession)(nil),        // 51: kestrel.wire.SavedSession
-	(*SavedCell)(nil),           // 52: kestrel.wire.SavedCell
-	(*SavedReceipts)(nil),       // 53: kestrel.wire.SavedReceipts
-	(*Stats_Lots)(nil),          // 54: kestrel.wire.Stats.Lots
-	(*Stats_Holdings)(nil),      // 55: kestrel.wire.Stats.Holdings
-	(*Stats_Attached)(nil),      // 56: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 57: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 58: kestrel.wire.Stats.Pool.Room
-	(*Stats_Pool_Share)(nil),    // 59: kestrel.wire.Stats.Pool.Share
-	(*Deal_Heir)(nil),           // 60: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 61: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 62: kestrel.wire.Shortage
-	(*Quotas)(nil),              // 63: kestrel.wire.Quotas
-	(*Touch)(nil),               // 64: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 65: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 66: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 67: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 68: kestrel.wire.HostList
-	(*Episode)(nil),             // 69: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 70: kestrel.wire.QuotaUse
+	(*Heritage)(nil),            // 39: kestrel.wire.Heritage
+	(*Event)(nil),               // 40: kestrel.wire.Event
+	(*Relabelling)(nil),         // 41: kestrel.wire.Relabelling
+	(*Stats)(nil),               // 42: kestrel.wire.Stats
+	(*HomeState)(nil),           // 43: kestrel.wire.HomeState
+	(*ExportPage)(nil),          // 44: kestrel.wire.ExportPage
+	(*MovedSession)(nil),        // 45: kestrel.wire.MovedSession
+	(*Voided)(nil),              // 46: kestrel.wire.Voided
+	(*SessionRound)(nil),        // 47: kestrel.wire.SessionRound
+	(*Deal)(nil),                // 48: kestrel.wire.Deal
+	(*Recall)(nil),              // 49: kestrel.wire.Recall
+	(*Claim)(nil),               // 50: kestrel.wire.Claim
+	(*SavedRecord)(nil),         // 51: kestrel.wire.SavedRecord
+	(*Before)(nil),              // 52: kestrel.wire.Before
+	(*SavedSession)(nil),        // 53: kestrel.wire.SavedSession
+	(*SavedCell)(nil),           // 54: kestrel.wire.SavedCell
+	(*SavedReceipts)(nil),       // 55: kestrel.wire.SavedReceipts
+	(*Stats_Lots)(nil),          // 56: kestrel.wire.Stats.Lots
+	(*Stats_Holdings)(nil),      // 57: kestrel.wire.Stats.Holdings
+	(*Stats_Attached)(nil),      // 58: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 59: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 60: kestrel.wire.Stats.Pool.Room
+	(*Stats_Pool_Share)(nil),    // 61: kestrel.wire.Stats.Pool.Share
+	(*Deal_Heir)(nil),           // 62: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 63: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 64: kestrel.wire.Shortage
+	(*Quotas)(nil),              // 65: kestrel.wire.Quotas
+	(*Touch)(nil),               // 66: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 67: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 68: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 69: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 70: kestrel.wire.HostList
+	(*Episode)(nil),             // 71: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 72: kestrel.wire.QuotaUse
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
-	45, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
-	45, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
-	46, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
-	47, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	62, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	63, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
+	47, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
+	47, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
+	48, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
+	49, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
+	64, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	65, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
 	7,  // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	12, // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -7300,8 +7492,8 @@ var file_wire_cell_proto_depIdxs = []int32{
 	21, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
 	19, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	64, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	65, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	66, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	67, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
 	18, // 22: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
 	8,  // 23: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
 	9,  // 24: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
@@ -7309,77 +7501,80 @@ var file_wire_cell_proto_depIdxs = []int32{
 	9,  // 26: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
 	17, // 27: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
 	1,  // 28: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	42, // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	44, // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
 	24, // 30: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
 	0,  // 31: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
 	25, // 32: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	41, // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	41, // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	43, // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	43, // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
 	25, // 35: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	66, // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	68, // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
 	2,  // 37: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
 	27, // 38: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
 	28, // 39: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
 	29, // 40: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
 	35, // 41: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
 	36, // 42: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	67, // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	69, // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
 	30, // 44: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
 	29, // 45: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
 	29, // 46: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
 	37, // 47: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
 	17, // 48: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
 	0,  // 49: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	41, // 50: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	43, // 50: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
 	38, // 51: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
 	25, // 52: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	39, // 53: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	40, // 54: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	42, // 55: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	68, // 56: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	40, // 53: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	42, // 54: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	44, // 55: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	70, // 56: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
 	37, // 57: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
-	3,  // 58: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	38, // 59: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 60: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	24, // 61: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	41, // 62: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	57, // 63: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	56, // 64: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	69, // 65: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	55, // 66: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	70, // 67: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,  // 68: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	34, // 69: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
-	49, // 70: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	44, // 71: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	43, // 72: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	45, // 73: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	68, // 74: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	34, // 75: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
-	9,  // 76: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	60, // 77: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 78: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	48, // 79: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	48, // 80: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	50, // 81: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	50, // 82: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
-	9,  // 83: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	61, // 84: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	62, // 85: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 86: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 87: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	63, // 88: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	54, // 89: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 90: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	59, // 91: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	58, // 92: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	54, // 93: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25, // 94: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	39, // 58: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
+	3,  // 59: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	38, // 60: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	41, // 61: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
+	17, // 62: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24, // 63: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	43, // 64: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	59, // 65: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	58, // 66: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	71, // 67: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	57, // 68: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	72, // 69: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,  // 70: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	34, // 71: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
+	51, // 72: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	46, // 73: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	45, // 74: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	47, // 75: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	70, // 76: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	34, // 77: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
+	9,  // 78: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	62, // 79: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 80: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	50, // 81: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	50, // 82: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	52, // 83: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	52, // 84: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	41, // 85: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
+	9,  // 86: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	63, // 87: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	64, // 88: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 89: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 90: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	65, // 91: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	56, // 92: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 93: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	61, // 94: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	60, // 95: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	56, // 96: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25, // 97: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -7422,15 +7617,16 @@ func file_wire_cell_proto_init() {
 		(*Query_Hosts)(nil),
 		(*Query_Feed)(nil),
 	}
-	file_wire_cell_proto_msgTypes[40].OneofWrappers = []any{}
-	file_wire_cell_proto_msgTypes[44].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[24].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[42].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
