@@ -19,6 +19,7 @@ import (
 
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
+	service.Log = n.Log
 	service.Listed = n.listed
 	service.Behind = n.Caller.Behind
 	cells := &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas, ReadMap: n.Maps.Read}

@@ -32,8 +32,6 @@ type Answer struct {
 	Error                    string
 	Incomplete, LimitReached bool
 	Count                    int
-	// Absent says that the answer had gaps which did not flag it.
-	Absent bool
 	// Census is nil if the answer had none.
 	Census *Census
 	Totals []Total

@@ -162,7 +162,7 @@ func (c *checker) checkNear(a *Answer) {
 		}
 		farthest = max(farthest, distance(host))
 	}
-	if a.Incomplete || a.Absent {
+	if a.Incomplete {
 		return
 	}
 	for _, h := range c.candidates(a) {

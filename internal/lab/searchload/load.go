@@ -213,7 +213,6 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	}
 	logged.At, logged.Count = history.At(answer.At), answer.Count
 	logged.Incomplete, logged.LimitReached = answer.Incomplete, answer.LimitReached
-	logged.Absent = len(answer.Absent) > 0
 	logged.Census = &searchcheck.Census{Expected: answer.Census.Expected, Silent: answer.Census.Silent, Unreachable: answer.Census.Unreachable}
 	for _, total := range answer.Totals {
 		logged.Totals = append(logged.Totals, searchcheck.Total{Key: total.Key, Hosts: total.Hosts, RAMFree: total.Sums["ram_free"]})

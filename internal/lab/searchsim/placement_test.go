@@ -131,3 +131,16 @@ func TestAChoiceAmongTheBestReachesThemAll(t *testing.T) {
 	s.Run(time.Second)
 	require.Len(t, chosen, 10)
 }
+
+func TestANearAnswerIsFlaggedOnlyForPlacesThatCouldHaveBetteredIt(t *testing.T) {
+	s := warm(3, 4, 120, 0)
+	s.Site("r1-s1").Side = 1
+	s.Run(10 * time.Second)
+	gaps := func(near string, limit uint32) []string {
+		return missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{Near: near, Limit: limit}))
+	}
+	require.Equal(t, []string{"r1/r1-s1 SILENT"}, gaps("r1-s1", 3))
+	require.Equal(t, []string{"r1/r1-s1 SILENT"}, gaps("r1-s2", 35))
+	require.Empty(t, gaps("r1-s2", 3))
+	require.Empty(t, gaps("r2-s0", 35))
+}

@@ -98,7 +98,8 @@ type Cut struct {
 
 // NewCut starts the cut of an answer to a request.
 func NewCut(request *kestrelv1.SearchRequest) *Cut {
-	c := &Cut{limit: int(request.Limit), maxAge: min(MaxAge(request), Oldest), ordered: request.OrderBy != "", request: request}
+	c := &Cut{limit: int(request.Limit), maxAge: min(MaxAge(request), Oldest), request: request}
+	c.ordered = request.OrderBy != "" || request.Near != ""
 	if WantsTotals(request) {
 		c.totals = Totals{}
 	}

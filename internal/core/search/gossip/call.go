@@ -164,6 +164,7 @@ func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
 		return
 	}
 	j := c.job
+	defer n.contain(func() { n.abandon(j) })
 	if answer.Status == searchwire.Answer_DONE && at.from != n.layout.Self {
 		j.compared, j.disputed = true, j.disputed || !at.agrees
 		j.secondClock = true

@@ -131,21 +131,24 @@ func (n *Node) tickCutOff() {
 	}
 	n.reach.nextLook = n.time.local.Add(lookInterval)
 	for _, w := range n.unheard() {
-		j := w.job
-		if !j.held || n.time.local.Sub(w.since) < Deadline || n.time.local < n.witness.sureAt {
-			continue
+		if w.job.held && n.time.local.Sub(w.since) >= Deadline && n.time.local >= n.witness.sureAt {
+			// The fleet's time may have leapt since, and then the reading is later than the query's start.
+			n.answerFromOwnHosts(w.job, n.Reading(w.since))
 		}
-		// The fleet's time may have leapt since, and then the reading is later than the query's start.
-		since := n.Reading(w.since)
-		found := n.ownMatches(j, since)
-		enough := !found.tooEarly || j.stopsAtLimit() && len(found.rows) >= j.query.Limit
-		if !enough && n.now.Sub(since) < handover.LiveLag || len(found.rows) == 0 {
-			n.recycle(found.rows)
-			continue
-		}
-		j.Rows, j.positions, j.horizon = nil, nil, math.Inf(1)
-		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_NO_WITNESS})
-		n.addOwn(j, found)
-		n.conclude(j)
 	}
+}
+
+// answerFromOwnHosts concludes a job with the site's reports from some time on, unless more of those are worth waiting for.
+func (n *Node) answerFromOwnHosts(j *job, since clock.Time) {
+	defer n.contain(func() { n.abandon(j) })
+	found := n.ownMatches(j, since)
+	enough := !found.tooEarly || j.stopsAtLimit() && len(found.rows) >= j.query.Limit
+	if !enough && n.now.Sub(since) < handover.LiveLag || len(found.rows) == 0 {
+		n.recycle(found.rows)
+		return
+	}
+	j.Rows, j.positions, j.horizon = nil, nil, math.Inf(1)
+	j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_NO_WITNESS})
+	n.addOwn(j, found)
+	n.conclude(j)
 }

@@ -46,6 +46,7 @@ func (l *load) add(work, width int, now clock.Time) int {
 }
 
 func (n *Node) onRequest(from string, request *searchwire.Request, inRegion bool) {
+	defer n.contain(func() { n.refuse(from, request.Id) })
 	q, err := n.queries.Compile(request.Search)
 	switch {
 	case err != nil || request.Search == nil:
@@ -105,9 +106,6 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	}
 	if found.tooOld {
 		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_TOO_OLD})
-	}
-	if found.displaced {
-		covers = append(covers, handover.Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
 	}
 	census := n.census(m, q)
 	answer.Coverage, answer.Census = handover.EncodeCovers(covers, n.now), census.Encode()

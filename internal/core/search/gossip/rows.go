@@ -50,23 +50,27 @@ func (n *Node) merge(j *job, rows []table.Row) {
 	}
 }
 
-// choose keeps the younger of two reports of a host, unless the older has displaced other hosts.
-//
-// With one host for each site, a report of 10% CPU displaces a neighbour at 20%. A younger one of 60% must not take its place.
+// choose keeps one of two reports of a host. If a spread counts them for different values, the other has kept hosts out in vain.
 func (j *job) choose(held, other *table.Row) {
 	q := j.query
-	better := other.Born > held.Born
-	if per := q.Request.Per; per != "" {
-		if q.Key(held, per) != q.Key(other, per) {
-			j.cutShort()
-		}
-		if q.Ranked() && q.Rank(other) != q.Rank(held) {
-			better = q.Rank(other) < q.Rank(held)
-		}
+	if per := q.Request.Per; per != "" && q.Key(held, per) != q.Key(other, per) {
+		j.cutShort()
 	}
-	if better {
+	if q.CompareReports(other, held) < 0 {
 		*held = *other
 	}
+}
+
+// ignoreFartherPlaces spares an answer that has enough near hosts the flags of places that could not have bettered them.
+// It then counts as truncated, so it is flagged if it falls below its limit on the way.
+func (j *job) ignoreFartherPlaces() {
+	q := j.query
+	if q.Request.Near == "" || len(j.Rows) < q.Limit {
+		return
+	}
+	farthest := q.Distance(j.Rows[len(j.Rows)-1].Site)
+	j.Truncated = true
+	j.Covers = slices.DeleteFunc(j.Covers, func(c handover.Cover) bool { return q.LeastDistance(c.Region, c.Site) > farthest })
 }
 
 // arrange puts a job's rows in their final order and drops those past the spares.

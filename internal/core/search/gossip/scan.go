@@ -18,8 +18,6 @@ type matches struct {
 	truncated, tooOld bool
 	// tooEarly says that a match was from before the time asked for.
 	tooEarly bool
-	// displaced says that a row was dropped after it may have kept others out of a spread.
-	displaced bool
 }
 
 // keptRows bounds the array that a node reuses for its matches.
@@ -65,7 +63,7 @@ func (n *Node) scan(m *member, q *query.Query, since clock.Time) matches {
 	n.spareCursors = open[:0]
 	if q.Ranked() {
 		s.rows = s.best.appendRows(s.rows)
-		s.truncated, s.displaced = s.best.truncated, s.best.displaced
+		s.truncated = s.best.truncated
 	}
 	return s.matches
 }
@@ -112,7 +110,7 @@ func (s *scanner) filter(b *batch, c *cursor) bool {
 		rows := block.All
 		s.scanned += rows.Len()
 		if s.best.truncated {
-			rows = s.query.RankedUpTo(block, rows, s.best.entries[s.wanted-1].rank)
+			rows = s.query.RankedUpTo(block, rows, s.best.horizon)
 		}
 		c.rows = s.query.Filter(block, rows, s.region)
 		c.skipped = table.Set(1)<<(c.draw/len(b.blocks)%block.All.Len()) - 1
@@ -148,11 +146,11 @@ func (s *scanner) take(block *table.Block, place int) bool {
 
 // shortlist keeps the hosts that come first in a query's order.
 type shortlist struct {
-	query     *query.Query
-	entries   []ranked
+	query   *query.Query
+	entries []ranked
+	// Once the list is truncated, it takes no row whose rank is horizon or worse.
 	truncated bool
-	// thinned says that the spread has kept a row out.
-	thinned, displaced bool
+	horizon   float64
 }
 
 type ranked struct {
@@ -161,7 +159,7 @@ type ranked struct {
 }
 
 func (s *shortlist) add(row table.Row, rank float64) {
-	if s.truncated && rank >= s.entries[s.query.Wanted()-1].rank {
+	if s.truncated && rank >= s.horizon {
 		return
 	}
 	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) >= 2*s.query.Wanted() {
@@ -169,22 +167,29 @@ func (s *shortlist) add(row table.Row, rank float64) {
 	}
 }
 
+// trim leaves one row for each place that a host takes. One that has moved has a row at each site for a while.
+// If the spread counts them for different values, each may have kept others out, so both stay for [job.choose] to see.
 func (s *shortlist) trim() {
-	// A host that has moved has a row at each site for a while. The younger counts.
-	slices.SortFunc(s.entries, func(a, b ranked) int {
-		return cmp.Or(cmp.Compare(a.row.ID, b.row.ID), cmp.Compare(b.row.Born, a.row.Born))
-	})
-	gathered := len(s.entries)
-	s.entries = slices.CompactFunc(s.entries, func(a, b ranked) bool { return a.row.ID == b.row.ID })
-	s.displaced = s.displaced || s.thinned && len(s.entries) < gathered
-	slices.SortFunc(s.entries, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
-	if s.query.Request.MaxPer > 0 {
-		quota, distinct := s.query.Quota(), len(s.entries)
-		s.entries = slices.DeleteFunc(s.entries, func(entry ranked) bool { return !quota.Take(&entry.row) })
-		s.thinned = s.thinned || len(s.entries) < distinct
+	q := s.query
+	byPlace := func(a, b *ranked) int {
+		if order := cmp.Compare(a.row.ID, b.row.ID); order != 0 || q.Request.Per == "" {
+			return order
+		}
+		return cmp.Compare(q.Key(&a.row, q.Request.Per), q.Key(&b.row, q.Request.Per))
 	}
-	if wanted := s.query.Wanted(); len(s.entries) > wanted {
-		s.entries, s.truncated = s.entries[:wanted], true
+	slices.SortFunc(s.entries, func(a, b ranked) int {
+		if order := byPlace(&a, &b); order != 0 {
+			return order
+		}
+		return q.CompareReports(&a.row, &b.row)
+	})
+	s.entries = slices.CompactFunc(s.entries, func(a, b ranked) bool { return byPlace(&a, &b) == 0 })
+	slices.SortFunc(s.entries, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	quota := q.Quota()
+	s.entries = slices.DeleteFunc(s.entries, func(entry ranked) bool { return !quota.Take(&entry.row) })
+	if wanted := q.Wanted(); len(s.entries) > wanted {
+		s.entries = s.entries[:wanted]
+		s.truncated, s.horizon = true, s.entries[wanted-1].rank
 	}
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,6 +97,9 @@ func (q *Query) Key(row *table.Row, name string) string {
 		return ""
 	case field.Word.Value().IsLabel:
 		return field.Word.Value().Text
+	case field.Value == 0:
+		// Negative zero equals it.
+		return "0"
 	}
 	return strconv.FormatFloat(field.Value, 'f', -1, 64)
 }
@@ -105,9 +109,24 @@ func (q *Query) Distance(site string) float64 {
 	if site == q.Request.Near {
 		return 0
 	}
-	from, to := q.places.RegionOf(q.Request.Near), q.places.RegionOf(site)
+	return max(q.regionDistance(q.places.RegionOf(site)), 1)
+}
+
+// LeastDistance is that of a site, or if none is named of a region's nearest site, or else of the fleet's.
+func (q *Query) LeastDistance(region, site string) float64 {
+	switch {
+	case site != "" && q.places.RegionOf(site) != "":
+		return q.Distance(site)
+	case region != "":
+		return q.regionDistance(region)
+	}
+	return 0
+}
+
+func (q *Query) regionDistance(to string) float64 {
+	from := q.places.RegionOf(q.Request.Near)
 	if from == to {
-		return 1
+		return 0
 	}
 	return float64(2 + q.places.RoundTrip(from, to).Milliseconds())
 }
@@ -118,28 +137,42 @@ func (q *Query) nearness(row *table.Row) float64 {
 	return q.Distance(row.Site) + float64(draw>>32)/(1<<32)
 }
 
-// Quota counts the rows that have been taken for each value that a query spreads over.
+// CompareReports puts first the one of a host's two reports that an answer keeps: the younger, unless the older has displaced other hosts.
+//
+// With one host for each site, a report of 10% CPU displaces a neighbour at 20%. A younger one of 60% must not take its place.
+func (q *Query) CompareReports(a, b *table.Row) int {
+	younger := cmp.Compare(b.Born, a.Born)
+	if q.Request.GetMaxPer() == 0 || !q.Ranked() {
+		return younger
+	}
+	return cmp.Or(cmp.Compare(q.Rank(a), q.Rank(b)), younger)
+}
+
+// Quota counts the hosts that have been taken for each value that a query spreads over.
 type Quota struct {
 	query *Query
 	taken map[string]uint32
+	// placed has each value and host that were taken.
+	placed map[[2]string]bool
 }
 
 // Quota starts a count.
 func (q *Query) Quota() Quota { return Quota{query: q} }
 
-// Take reports whether the spread, if there is one, allows one more row.
+// Take reports whether the spread, if there is one, allows a row. All the reports of a host that have one value share one place.
 func (u *Quota) Take(row *table.Row) bool {
 	request := u.query.Request
 	if request.GetMaxPer() == 0 {
 		return true
 	}
 	if u.taken == nil {
-		u.taken = map[string]uint32{}
+		u.taken, u.placed = map[string]uint32{}, map[[2]string]bool{}
 	}
 	key := u.query.Key(row, request.Per)
-	if u.taken[key] == request.MaxPer {
-		return false
+	place := [2]string{key, row.ID}
+	if u.taken[key] < request.MaxPer && !u.placed[place] {
+		u.taken[key]++
+		u.placed[place] = true
 	}
-	u.taken[key]++
-	return true
+	return u.placed[place]
 }
