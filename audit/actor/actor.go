@@ -222,9 +222,10 @@ func (a *actor) repeat(paces int, step func()) {
 	}
 }
 
-func (a *actor) rest(paces int) bool {
-	return sleep(a.traffic, time.Duration(a.draw(2*paces*int(a.Pace))))
-}
+func (a *actor) rest(paces int) bool { return sleep(a.traffic, a.pause(paces)) }
+
+// pause is so many paces on average.
+func (a *actor) pause(paces int) time.Duration { return time.Duration(a.draw(2 * paces * int(a.Pace))) }
 
 func (a *actor) draw(n int) int {
 	a.mu.Lock()

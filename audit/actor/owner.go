@@ -193,7 +193,8 @@ func (a *actor) end(ctx context.Context, lease *client.Lease, class string) {
 	case choice == 1 && class != record.Once, class == record.Chain:
 		entry := under(record.Handoff, lease)
 		if entry.Owner = pick(a, a.Sites); a.draw(2) == 0 {
-			a.prepare(ctx, lease, entry.Owner)
+			wait := a.prepareWhileWriting(ctx, lease, entry.Owner)
+			defer wait()
 		}
 		e := a.Log.Begin(entry)
 		a.Log.End(e, lease.Handoff(ctx, e.Owner+"@"+e.Owner))
@@ -206,6 +207,22 @@ func (a *actor) end(ctx context.Context, lease *client.Lease, class string) {
 func (a *actor) prepare(ctx context.Context, lease *client.Lease, to string) {
 	e := a.Log.Begin(under(record.Prepare, lease))
 	a.Log.End(e, lease.PrepareHandoff(ctx, to+"@"+to))
+}
+
+// prepareWhileWriting keeps the record written, since the verdict holds an owner's silence against the cluster,
+// and a successor that is cut off is awaited for seconds. The handoff need not wait for the last of these
+// writes, but the lease's next write must, or they would have no order.
+func (a *actor) prepareWhileWriting(ctx context.Context, lease *client.Lease, to string) (wait func()) {
+	preparing, prepared := context.WithCancel(a.traffic)
+	defer prepared()
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for sleep(preparing, a.pause(2)) {
+			within(a.patience(), func(ctx context.Context) { a.write(ctx, lease) })
+		}
+	})
+	a.prepare(ctx, lease, to)
+	return writer.Wait
 }
 
 func (a *actor) putBare(ctx context.Context, key string, fence client.Fence, detail string, expected *uint64) {

@@ -182,8 +182,31 @@ func (t *timeline) checkFailover(round *record.Entry) {
 	case !written:
 		t.broken("keeps-serving", t.key+" was not written in the 15 s after the faults", round, last)
 	case !writable:
-		t.broken("keeps-serving", t.key+" has an owner that gets no more writes through", round, last)
+		t.broken("keeps-serving", t.key+" has an owner that gets no more writes through", append([]*record.Entry{round, last}, t.sinceLastWrite(from, to)...)...)
 	}
+}
+
+// sinceLastWrite returns the last write that was saved before from, and the first calls under its fence that
+// ended later and began by to. They show whether the owner's writes failed, or it made none.
+func (t *timeline) sinceLastWrite(from, to time.Duration) []*record.Entry {
+	const shown = 8
+	var saved *record.Entry
+	for _, e := range t.entries {
+		if e.Kind == record.Put && e.Outcome == record.OK && e.Return < from {
+			saved = e
+		}
+	}
+	if saved == nil {
+		return nil
+	}
+	calls := []*record.Entry{saved}
+	for _, e := range t.entries {
+		usesLease := slices.Contains([]record.Kind{record.Put, record.Prepare, record.Handoff, record.Release}, e.Kind)
+		if usesLease && e != saved && e.Fence == saved.Fence && overlaps(e, saved.Return, to) {
+			calls = append(calls, e)
+		}
+	}
+	return calls[:min(len(calls), shown)]
 }
 
 // unwanted reports whether the record's last owner had released it, and no controller in reach then

@@ -80,9 +80,13 @@ func legal() story {
 	return s
 }
 
-func (s story) rules() (rules []string) {
+func (s story) violations() []Violation {
 	history := slices.SortedFunc(maps.Values(s), func(a, b *record.Entry) int { return cmp.Compare(a.Call, b.Call) })
-	for _, v := range Check(history).Violations {
+	return Check(history).Violations
+}
+
+func (s story) rules() (rules []string) {
+	for _, v := range s.violations() {
 		rules = append(rules, v.Rule)
 	}
 	return rules
@@ -102,6 +106,25 @@ func TestNoGrantIsOwedToAWaiterOutOfReach(t *testing.T) {
 	s := legal()
 	s.abandon("a#0")
 	require.NotContains(t, s.rules(), "failover")
+}
+
+// An owner that makes no write is not excused, since a call that hangs in the library would look the same.
+func TestAnUnwrittenRecordIsReportedWithItsOwnersCalls(t *testing.T) {
+	for name, kinds := range map[string][2]record.Kind{
+		"its writes fail":       {record.Put, record.Put},
+		"it awaits a successor": {record.Prepare, record.Handoff},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := legal()
+			s["put late"].Call, s["put late"].Return = at(13.7), at(13.8)
+			s.add("first", "b#0", kinds[0], 13.9, 18.4, record.Entry{Outcome: record.Refused, Fence: 8, Value: "p"})
+			s.add("second", "b#0", kinds[1], 18.4, 20.3, record.Entry{Outcome: record.Refused, Fence: 8, Value: "q"})
+			violations := s.violations()
+			require.Len(t, violations, 1)
+			require.Equal(t, "keeps-serving", violations[0].Rule)
+			require.Equal(t, []*record.Entry{s["round"], s["grant b"], s["put late"], s["first"], s["second"]}, violations[0].Evidence)
+		})
+	}
 }
 
 // holdUp keeps the host's reports from its node from the third on, and takes it out of the answer.
