@@ -80,6 +80,8 @@ type terms struct {
 	bundle                  string
 	queue, existing, recall bool
 	create                  *kestrelv1.Creation
+	// withheld leaves it to the caller to disclose the lease.
+	withheld bool
 }
 
 func (t terms) with(options []AcquireOption) terms {
@@ -229,7 +231,10 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case len(others) > 0 && w.create != nil:
 			s.unlock()
 			// Only the cell knows whether the record has been deleted, and the wait ended with it.
-			if _, err := s.client.Get(w.ctx, key); !errors.Is(err, ErrNotFound) {
+			ctx, cancel := context.WithDeadline(w.ctx, w.deadline)
+			_, err := s.client.Get(ctx, key)
+			cancel()
+			if !errors.Is(err, ErrNotFound) {
 				return nil, nil, cmp.Or(err, failf(ErrExists, "%q exists already", key))
 			}
 			over = others[0].cleared
@@ -261,7 +266,7 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 func (w *waiter) send(key string) *claim {
 	s := w.session
 	c := &claim{
-		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall,
+		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, withholds: w.withheld,
 		firm: w.queue || w.create != nil, outcome: make(chan error, 1), placed: make(chan struct{}), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = append(s.claims[key], c), s.leases[key]

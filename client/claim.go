@@ -47,6 +47,8 @@ type claim struct {
 	// firm says that the caller gets its lease even if that is recalled first, rather than ask again:
 	// a creation cannot be repeated, and a waiter would lose its place.
 	firm bool
+	// withholds says that only the caller is to know of the lease.
+	withholds bool
 	// Events can overtake the answer. These record the ones that would make it out of date.
 	revoked  Fence
 	frozenAt uint64
@@ -140,7 +142,9 @@ func (c *claim) queued() bool { return c.line != nil && c.waits }
 func (c *claim) requests() bool { return c.whole }
 
 // usable reports whether a lease, which may be nil, can be given to one more caller.
-func (l *Lease) usable() bool { return l != nil && l.claim == nil && l.ended == nil && !l.recalled }
+func (l *Lease) usable() bool {
+	return l != nil && l.claim == nil && !l.withheld && l.ended == nil && !l.recalled
+}
 
 // awaiting is the claim whose caller still wants the grant for a request, or nil.
 func (s *Session) awaiting(key string, id uint64) *claim {
@@ -184,7 +188,7 @@ func (c *claim) hide(l *Lease) {
 		return
 	}
 	c.leaveQueue()
-	c.lease = l
+	c.lease, l.withheld = l, c.withholds
 }
 
 // reveal gives the controller the claim's lease, and what came with it.

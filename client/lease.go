@@ -31,6 +31,8 @@ type Lease struct {
 	epoch uint64
 	// claim is the acquire that waits for the lease, which until then is hidden from the controller.
 	claim *claim
+	// withheld keeps it hidden after that, until it is disclosed.
+	withheld bool
 	// ended is ErrLost or ErrReleased once the controller may no longer write.
 	ended error
 	// doubted is whether the controller was last told of doubt.
@@ -202,7 +204,7 @@ func (l *Lease) review() {
 		}
 	}
 	switch {
-	case l.working:
+	case l.working, l.withheld:
 	case l.recalled:
 		l.releaseRecalled()
 	case !l.doubted && !l.worked && s.controller.Work != nil:

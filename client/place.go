@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
+	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/shared/table"
@@ -17,45 +21,150 @@ import (
 const (
 	// Unless the query says otherwise, a search gives placeTries hosts, of the placeAmong best.
 	placeTries, placeAmong = 4, 32
-	// placeRounds, a [ReportInterval] apart, outlast the time for which searches still show a full host as free.
-	placeRounds = 6
+	// Each round that fails doubles the choice, up to placeWidest.
+	placeWidest = 1024
+	// A home is passed over once so many of its hosts were refused. A quota or a certificate may concern only a few.
+	placeRefusals = 8
+	// An attempt gives way to other homes when it has used one of so many parts of the time that was left.
+	placeShares = 3
 )
 
 // Place finds a host that matches a query and has enough left, and does [Session.Reserve] there. With an order it
-// chooses among the best 32 unless [Query.AmongBest] is set, so that rivals seldom meet. It fails with [ErrHeld] if no
-// matching host has room, and with [ErrRefused] if it found none in an incomplete answer. It passes over a host whose
-// home is unknown or refuses, and returns that error only if no other host takes the work.
+// chooses among the best 32 unless [Query.AmongBest] is set, and among more if rivals have filled those. It fails with [ErrHeld] only if
+// a complete answer has no matching host with room, and with [ErrRefused] if answers stay incomplete or its time runs out. It passes
+// over a host whose home is unknown, refuses or does not answer, and returns that error only if no other host takes the work.
+// As with Reserve, nothing stays reserved after any error, even [ErrUnknown].
 func (s *Session) Place(ctx context.Context, q Query, amounts map[string]int64, value []byte) (Host, *Lease, error) {
 	q, err := q.withRoom(amounts)
 	if err = cmp.Or(err, s.checkReserving(amounts)); err != nil {
 		return Host{}, nil, err
 	}
-	var refusal error
-	for round := 1; ; round++ {
-		answer, err := s.client.Search(ctx, q)
+	ctx, cancel := s.client.bound(ctx)
+	defer cancel()
+	reserve := func(ctx context.Context, host Host) (*Lease, error) { return s.Reserve(ctx, host, amounts, value) }
+	return newPlacing(q, s.client.Search, reserve).run(ctx)
+}
+
+type (
+	searchFunc  func(context.Context, Query) (*Answer, error)
+	reserveFunc func(context.Context, Host) (*Lease, error)
+)
+
+// placing is one call of [Session.Place].
+type placing struct {
+	query   Query
+	search  searchFunc
+	reserve reserveFunc
+	// full has the hosts that have lately had no room, and refused those that failed otherwise.
+	full, refused map[string]bool
+	// refusals counts the latter by home.
+	refusals map[string]int
+	// refusal is what the call says if no other host takes the work.
+	refusal error
+	made    attempts
+}
+
+func newPlacing(q Query, search searchFunc, reserve reserveFunc) *placing {
+	return &placing{query: q, search: search, reserve: reserve, full: map[string]bool{}, refused: map[string]bool{}, refusals: map[string]int{}}
+}
+
+func (p *placing) run(ctx context.Context) (Host, *Lease, error) {
+	for lastFound := time.Now(); ; {
+		answer, err := p.search(ctx, p.nextQuery())
 		if err != nil {
-			return Host{}, nil, err
+			return Host{}, nil, cmp.Or(p.refusal, err)
 		}
-		for _, host := range answer.Hosts {
-			switch lease, err := s.Reserve(ctx, host, amounts, value); {
-			case errors.Is(err, ErrHeld):
-			case ctx.Err() == nil && mayDifferByHost(err):
-				refusal = err
-			default:
+		hosts := slices.DeleteFunc(answer.Hosts, func(host Host) bool { return p.refused[host.ID] })
+		switch {
+		case len(hosts) > 0:
+			lastFound = time.Now()
+		case !answer.Incomplete:
+			return Host{}, nil, cmp.Or(p.refusal, failf(ErrHeld, "no matching host has room"))
+		case time.Since(lastFound) >= handover.Covered:
+			// A flag for a host that has just come or moved would have cleared by now.
+			return Host{}, nil, cmp.Or(p.refusal, failf(ErrRefused, "no host with room was found, but %s could not be searched whole", answer.Missing[0].Name()))
+		}
+		hosts = slices.DeleteFunc(hosts, func(host Host) bool { return p.full[host.ID] })
+		for _, host := range hosts[:min(len(hosts), p.query.Limit)] {
+			if lease, err := p.try(ctx, host); lease != nil || err != nil {
 				return host, lease, err
 			}
 		}
-		if len(answer.Hosts) == 0 && answer.Incomplete {
-			return Host{}, nil, failf(ErrRefused, "no host with room was found, but %s could not be searched whole", answer.Missing[0].Name())
+		if p.query.AmongBest < placeWidest {
+			p.query.AmongBest *= 2
 		}
-		if len(answer.Hosts) == 0 || round == placeRounds || !sleep.For(ctx, ReportInterval) {
-			return Host{}, nil, cmp.Or(refusal, failf(ErrHeld, "no matching host has room"))
+		if len(hosts) > 0 {
+			continue
+		}
+		// Searches will soon know that these are full, unless a rival for the last part has given up too.
+		clear(p.full)
+		if !sleep.For(ctx, ReportInterval/2+rand.N(ReportInterval)) {
+			return Host{}, nil, cmp.Or(p.refusal, failf(ErrRefused, "the time ran out before a host with room was found"))
 		}
 	}
 }
 
+// nextQuery leaves out the homes that are passed over, and any others given, and asks for enough hosts to get past those that were tried.
+func (p *placing) nextQuery(homes ...string) Query {
+	q := p.query
+	for home, refusals := range p.refusals {
+		if refusals >= placeRefusals {
+			homes = append(homes, home)
+		}
+	}
+	if len(homes) > 0 {
+		quoted := make([]string, len(homes))
+		for i, home := range homes {
+			quoted[i] = strconv.QuoteToGraphic(home)
+		}
+		q.Where += fmt.Sprintf(" and %s not in (%s)", reservation.HomeLabel, strings.Join(quoted, ","))
+	}
+	tried := len(p.full) + len(p.refused)
+	if q.Limit += tried; q.AmongBest > 0 {
+		q.AmongBest += tried
+	}
+	if tried > 0 {
+		// In a spread they would keep their neighbours out.
+		q.Per, q.MaxPer = "", 0
+	}
+	return q
+}
+
+// try returns neither a lease nor an error if another host may do.
+func (p *placing) try(ctx context.Context, host Host) (*Lease, error) {
+	home, _ := host.Label(reservation.HomeLabel)
+	if p.refusals[home] >= placeRefusals {
+		return nil, nil
+	}
+	attempt, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	// A home that is only slow keeps all the time, unless another has room.
+	deadline, _ := ctx.Deadline()
+	elsewhere := p.nextQuery(home)
+	overdue := time.AfterFunc(time.Until(deadline)/placeShares, func() {
+		if answer, err := p.search(attempt, elsewhere); err == nil && len(answer.Hosts) > 0 {
+			giveWay()
+		}
+	})
+	defer overdue.Stop()
+	switch lease, err := p.reserve(attempt, host); {
+	case err == nil:
+		return lease, nil
+	case errors.Is(err, ErrHeld):
+		p.full[host.ID] = true
+	case ctx.Err() != nil || !mayDifferByHost(err):
+		return nil, p.made.outcome(err)
+	default:
+		p.refusal, p.refused[host.ID] = p.made.outcome(err), true
+		if p.refusals[home]++; attempt.Err() != nil {
+			p.refusals[home] = placeRefusals
+		}
+	}
+	return nil, nil
+}
+
 func mayDifferByHost(err error) bool {
-	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrRefused) && !errors.Is(err, ErrClosed)
+	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnknown) || errors.Is(err, ErrRefused) && !errors.Is(err, ErrClosed)
 }
 
 func (q Query) withRoom(amounts map[string]int64) (Query, error) {

@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,6 +13,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/table"
 )
 
@@ -20,8 +23,8 @@ var generatedCodec = grpc.ForceCodecV2(kestrelv1.Codec{})
 type Query struct {
 	// Where is a condition such as "cpu < 50% and ram_free > 4GiB". Empty matches every host.
 	Where string
-	// Limit is the most hosts to return. Zero returns all. With a limit and no order, the search
-	// leaves the node's region only if that has too few.
+	// Limit is the most hosts to return. Zero returns all. With a limit and no order, they are
+	// from other regions only if the node's own has too few.
 	Limit int
 	// OrderBy sorts by an attribute; hosts without it come last. Unsorted answers are shuffled.
 	OrderBy    string
@@ -76,11 +79,13 @@ type Host struct {
 
 // NewHost rebuilds a host that a search has found elsewhere, for [Session.Reserve]. It has no site, and its ages mean nothing.
 func NewHost(id string, attrs map[string]float64, labels map[string]string) (Host, error) {
-	row, err := table.NewRow(id, attrs, labels)
-	if err != nil {
+	// What its node has added counts towards no limit.
+	reported := maps.Clone(attrs)
+	maps.DeleteFunc(reported, func(name string, _ float64) bool { return strings.HasSuffix(name, reservation.LeftSuffix) })
+	if _, err := table.NewRow(id, reported, labels); err != nil {
 		return Host{}, failf(ErrInvalid, "%v", err)
 	}
-	return Host{ID: id, row: &row}, nil
+	return Host{ID: id, row: new(new(table.Builder).Row(id, attrs, labels))}, nil
 }
 
 // AgeNow is an upper bound on the report's age by now.
@@ -136,14 +141,15 @@ type Gap struct {
 func (g Gap) Name() string { return cmp.Or(g.Site, g.Region, "*") }
 
 var gapReasons = map[kestrelv1.Coverage_Gap]string{
-	kestrelv1.Coverage_LOST_HOSTS:  "has hosts that are dead or cut off",
-	kestrelv1.Coverage_SILENT:      "not heard from in the last 3 s",
-	kestrelv1.Coverage_PARTIAL:     "may not have heard all its hosts yet",
-	kestrelv1.Coverage_UNREACHABLE: "did not answer in time",
-	kestrelv1.Coverage_TOO_OLD:     "has matches older than the maximum age",
-	kestrelv1.Coverage_CUT_SHORT:   "the search stopped before it had seen every match",
-	kestrelv1.Coverage_OTHER_SITES: "nodes disagree on which sites the fleet has",
-	kestrelv1.Coverage_NO_WITNESS:  "the node is cut off, and cannot confirm the reports' ages",
+	kestrelv1.Coverage_LOST_HOSTS:   "has hosts that are dead or cut off",
+	kestrelv1.Coverage_SILENT:       "not heard from in the last 3 s",
+	kestrelv1.Coverage_PARTIAL:      "may not have heard all its hosts yet",
+	kestrelv1.Coverage_UNREACHABLE:  "did not answer in time",
+	kestrelv1.Coverage_TOO_OLD:      "has matches older than the maximum age",
+	kestrelv1.Coverage_CUT_SHORT:    "the search stopped before it had seen every match",
+	kestrelv1.Coverage_OTHER_SITES:  "nodes disagree on which sites the fleet has",
+	kestrelv1.Coverage_NO_WITNESS:   "the node is cut off, and cannot confirm the reports' ages",
+	kestrelv1.Coverage_LEFT_UNKNOWN: "cannot read what is reserved of some hosts",
 }
 
 // Pull is one member's answer for one gossip group.

@@ -44,6 +44,12 @@ func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint
 	if ctx.Err() != nil && (!endedByLease(ctx) || errors.Is(context.Cause(ctx), ErrDoubt)) {
 		return nil, failf(ErrRefused, "the write was not sent: %v", context.Cause(ctx))
 	}
+	if slices.ContainsFunc(batch, func(m Mutation) bool { return m.Delete }) {
+		// The wait for the queue and the write share one timeout.
+		var cancel context.CancelFunc
+		ctx, cancel = s.client.bound(ctx)
+		defer cancel()
+	}
 	for _, m := range batch {
 		if m.Delete && m.Lease != nil {
 			if err := m.Lease.awaitPlacesLeft(ctx); err != nil {

@@ -32,3 +32,11 @@ class PlacementTest(ClusterCase):
         lease = kestrel.reserve(self.client, session, host, {"cores": 5})
         prefix = lease.key.rpartition("/")[0] + "/"
         self.assertEqual([record.key for record in self.client.records(prefix)], [lease.key])
+
+    def test_every_name_and_host_counts(self) -> None:
+        session, labels = self.session("placer"), {"reserve_in": os.environ["KESTREL_HOME"]}
+        for number, name in enumerate(["nvidia.com/gpu", "a//b/", "_-."]):
+            for odd in "a/b", "%2F", "x,cores=1":
+                host = kestrel.Host(f"{odd}{os.getpid()}-{number}", "", 0, {name + "_capacity": 2}, labels)
+                kestrel.reserve(self.client, session, host, {name: 2})
+                self.assertRaises(kestrel.Held, kestrel.reserve, self.client, session, host, {name: 1})

@@ -45,6 +45,8 @@ const (
 	// Too few witnesses told the node the time. If all that it reaches froze with their clocks, the reports are older than they seem.
 	// It is given only to an answer that might have no other flag.
 	Coverage_NO_WITNESS Coverage_Gap = 8
+	// The query names what is left of a capacity, and the site cannot read the reservations of some of its hosts.
+	Coverage_LEFT_UNKNOWN Coverage_Gap = 9
 )
 
 // Enum value maps for Coverage_Gap.
@@ -59,17 +61,19 @@ var (
 		6: "OTHER_SITES",
 		7: "LOST_HOSTS",
 		8: "NO_WITNESS",
+		9: "LEFT_UNKNOWN",
 	}
 	Coverage_Gap_value = map[string]int32{
-		"NONE":        0,
-		"SILENT":      1,
-		"PARTIAL":     2,
-		"UNREACHABLE": 3,
-		"TOO_OLD":     4,
-		"CUT_SHORT":   5,
-		"OTHER_SITES": 6,
-		"LOST_HOSTS":  7,
-		"NO_WITNESS":  8,
+		"NONE":         0,
+		"SILENT":       1,
+		"PARTIAL":      2,
+		"UNREACHABLE":  3,
+		"TOO_OLD":      4,
+		"CUT_SHORT":    5,
+		"OTHER_SITES":  6,
+		"LOST_HOSTS":   7,
+		"NO_WITNESS":   8,
+		"LEFT_UNKNOWN": 9,
 	}
 )
 
@@ -1342,7 +1346,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc6\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd8\x02\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -1350,7 +1354,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12\x1f\n" +
 	"\vsilent_host\x18\x05 \x01(\tR\n" +
 	"silentHost\x12!\n" +
-	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"\x86\x01\n" +
+	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"\x98\x01\n" +
 	"\x03Gap\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
@@ -1363,7 +1367,8 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\n" +
 	"LOST_HOSTS\x10\a\x12\x0e\n" +
 	"\n" +
-	"NO_WITNESS\x10\b\"\x87\x01\n" +
+	"NO_WITNESS\x10\b\x12\x10\n" +
+	"\fLEFT_UNKNOWN\x10\t\"\x87\x01\n" +
 	"\tGroupPull\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +

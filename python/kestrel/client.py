@@ -304,7 +304,7 @@ class Client:
                 missing.add("*")
         limit_reached = summary["limit_reached"] and len(hosts) == len(found)
         flagging, harmless = summary["missing"], summary["absent"]
-        (harmless if limit_reached and not order_by else flagging).extend(stale)
+        (harmless if limit_reached and not (order_by or near) else flagging).extend(stale)
         missing |= {place["site"] or place["region"] or "*" for place in flagging}
         absent = list(dict.fromkeys(place["site"] or place["region"] or "*" for place in harmless))
         incomplete = summary["incomplete"] or bool(missing)

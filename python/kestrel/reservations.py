@@ -1,13 +1,14 @@
 """Reservations of parts of hosts, in the form that docs/placement.md gives."""
 
 import contextlib
+import random
 import re
 import secrets
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
 from .client import Client, Host
-from .errors import Error, Held, Invalid
+from .errors import Error, Held, Invalid, OverQuota
 from .lease import Lease
 from .session import Session
 from .transport import Message
@@ -15,7 +16,8 @@ from .transport import Message
 _SWEEPER = "reservation-sweeper"
 _SWEPT_AT_ONCE = 2
 _MAX_AMOUNT = 1 << 53
-_NAME = re.compile(r"[^,/]*(,[^,/=]*=[0-9]+)+")
+# A name may have slashes, but a home or an escaped host has none.
+_KEY = re.compile(r"[^/]*/reserved/[^/]*/[^,/]*((?:,[^,=]*=[0-9]+)+)")
 
 
 def reserve(
@@ -40,7 +42,7 @@ def reserve(
 
     prefix = f"{home}/reserved/{host.id.replace('%', '%25').replace('/', '%2F')}/"
     key = prefix + secrets.token_hex(8) + "".join(f",{name}={amounts[name]}" for name in sorted(amounts))
-    lease = session.create(key, value)
+    lease = _create(client, session, key, value)
     try:
         reserved, ended = _others(client, prefix, key)
         for name, amount in amounts.items():
@@ -54,18 +56,35 @@ def reserve(
     return lease
 
 
+def _create(client: Client, session: Session, key: str, value: bytes) -> Lease:
+    """Make a reservation's record. If those of ended ones fill a quota, delete some first."""
+    ended = None
+    while True:
+        try:
+            return session.create(key, value)
+        except OverQuota:
+            if ended is None:
+                _, ended = _others(client, key.partition("/")[0] + "/reserved/", key)
+                # Rivals then sweep different records, and each makes room for itself.
+                random.shuffle(ended)
+            elif not ended:
+                raise
+        _sweep(client, ended[:_SWEPT_AT_ONCE])
+        del ended[:_SWEPT_AT_ONCE]
+
+
 def _others(client: Client, prefix: str, key: str) -> tuple[Counter[str], list[str]]:
-    """Return what a host's other reservations hold, and the keys of those that have ended."""
+    """Return what the other reservations under a prefix hold, and the keys of those that have ended."""
     reserved: Counter[str] = Counter()
     ended = []
     for record in _records(client, prefix):
-        name = record["key"].removeprefix(prefix)
-        if record["key"] == key or not _NAME.fullmatch(name):
+        parts = _KEY.fullmatch(record["key"])
+        if record["key"] == key or not parts:
             continue
         if not (record["owner"] or record["pool"]) or record["owner"].startswith(_SWEEPER + "@"):
             ended.append(record["key"])
             continue
-        for pair in name.split(",")[1:]:
+        for pair in parts[1].split(",")[1:]:
             what, amount = pair.split("=")
             reserved[what] += int(amount)
     return reserved, ended

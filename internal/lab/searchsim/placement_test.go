@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
@@ -143,4 +144,21 @@ func TestANearAnswerIsFlaggedOnlyForPlacesThatCouldHaveBetteredIt(t *testing.T) 
 	require.Equal(t, []string{"r1/r1-s1 SILENT"}, gaps("r1-s2", 35))
 	require.Empty(t, gaps("r1-s2", 3))
 	require.Empty(t, gaps("r2-s0", 35))
+}
+
+func TestAHostOfUnknownRoomFlagsOnlyQueriesForRoom(t *testing.T) {
+	s := warm(2, 3, 0, 0)
+	site, builder := s.Site("r1-s1"), table.Builder{}
+	s.sendReports(site, []gossip.Report{{Row: builder.Row("web", nil, nil), LeftUnknown: true, Last: true}}, s.read(&site.client), reportAttempts)
+	s.Run(time.Second)
+	forRoom := &kestrelv1.SearchRequest{Query: "cores_left > 0"}
+	require.Equal(t, []string{"r1/r1-s1 LEFT_UNKNOWN"}, missing(s.await(t, "r0-s0", forRoom)))
+	require.Empty(t, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
+	s.step(site, func(now clock.Time) {
+		site.kestrel().CompleteLeft(func(r *gossip.Report) { r.Row = builder.Row("web", map[string]float64{"cores_left": 1}, nil) }, now)
+	})
+	s.Run(time.Second)
+	answer := s.await(t, "r0-s0", forRoom)
+	require.Empty(t, missing(answer))
+	require.Greater(t, answer.Ages[0], 4*time.Second)
 }

@@ -56,8 +56,12 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		s.refusedReports.Store(true)
 		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
 	}
-	if err := s.addLeft(rows); err != nil {
-		return nil, invalid(err)
+	var builder table.Builder
+	for i := range rows {
+		if err := checkOffer(&rows[i].Row); err != nil {
+			return nil, invalid(err)
+		}
+		s.addLeft(&rows[i], &builder)
 	}
 	var reading clock.Time
 	var saved <-chan struct{}
@@ -79,7 +83,10 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 			}
 		}
 		for i := range rows {
-			rows[i].Call = call
+			// A read that has just ended came too early to complete these reports.
+			if rows[i].Call = call; rows[i].LeftUnknown {
+				s.addLeft(&rows[i], &builder)
+			}
 		}
 		refusal := s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now)
 		saved, enrolled = s.outbox.saving(max(needed, s.node.Needed())), s.node.Enrolled(rows)

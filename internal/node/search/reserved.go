@@ -3,12 +3,16 @@ package search
 import (
 	"context"
 	"errors"
+	"fmt"
+	"iter"
 	"strings"
 	"sync"
 	"time"
 
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/table"
 	"example.com/kestrel/internal/wire"
@@ -34,12 +38,12 @@ type ledger struct {
 	reserved Reserved
 	asked    time.Time
 	reading  bool
-	// unreadable says that every read so far has failed.
-	unreadable bool
+	// knownUntil is when reserved becomes too old to go by.
+	knownUntil clock.Time
 }
 
-// reserved returns what is known of a home, and has it read again if that is due.
-func (s *Service) reserved(home string) (reserved Reserved, unreadable bool) {
+// reserved returns what is known of a home, which is nil if there is no such home. It has the home read again if that is due.
+func (s *Service) reserved(home string) (reserved Reserved, known bool) {
 	all, now := &s.ledgers, time.Now()
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -53,58 +57,85 @@ func (s *Service) reserved(home string) (reserved Reserved, unreadable bool) {
 		if len(all.homes) == maxLedgers || s.ReadReserved == nil {
 			return nil, false
 		}
-		l = &ledger{}
+		l = &ledger{knownUntil: clock.Never}
 		all.homes[home] = l
 	}
 	if !l.reading && now.Sub(l.asked) >= ledgerInterval {
 		l.reading, l.asked = true, now
 		go s.readLedger(home, l)
 	}
-	return l.reserved, l.unreadable
+	return l.reserved, clock.Now() < l.knownUntil
 }
 
 func (s *Service) readLedger(home string, l *ledger) {
 	ctx, cancel := context.WithTimeout(context.Background(), errandTimeout)
 	defer cancel()
+	began := clock.Now()
 	reserved, err := s.ReadReserved(ctx, home)
+	now := clock.Now()
+	read := (err == nil || errors.Is(err, route.ErrUnknownHome)) && now.Sub(began) <= errandTimeout
 	s.ledgers.mu.Lock()
-	defer s.ledgers.mu.Unlock()
-	l.reading = false
-	if err == nil {
-		l.reserved = reserved
+	wasKnown := now < l.knownUntil
+	if l.reading = false; read {
+		// The next read of a far home will take as long as this one.
+		l.reserved, l.knownUntil = reserved, now.Add(handover.Covered+now.Sub(began))
 	}
-	l.unreadable = err != nil && l.reserved == nil
+	s.ledgers.mu.Unlock()
+	if read && !wasKnown {
+		s.post(func(now clock.Time) {
+			var builder table.Builder
+			s.node.CompleteLeft(func(report *gossip.Report) { s.addLeft(report, &builder) }, now)
+		})
+	}
 }
 
-// addLeft gives each host that can be reserved an attribute for what is left of each of its capacities.
-func (s *Service) addLeft(reports []gossip.Report) error {
-	var builder table.Builder
-	var changed []table.Row
-	for i := range reports {
-		row := &reports[i].Row
-		field, named := row.Find(reservation.HomeLabel)
-		if !named {
-			continue
-		}
-		home := field.Word.Value().Text
-		if home == "" || strings.Contains(home, "/") {
-			return errors.New(reservation.HomeLabel + " must be a label that names a home")
-		}
-		all, unreadable := s.reserved(home)
-		if unreadable {
-			continue
-		}
-		reserved, attrs := all[reservation.HostPrefix(home, row.ID)], row.Attrs()
+// capacities yields what a host offers, by name.
+func capacities(row *table.Row) iter.Seq2[string, float64] {
+	return func(yield func(string, float64) bool) {
 		for field := range row.Fields {
 			entry := field.Word.Value()
-			if name, ok := strings.CutSuffix(entry.Name, reservation.CapacitySuffix); ok && !entry.IsLabel {
-				attrs[name+reservation.LeftSuffix] = max(field.Value-float64(reserved[name]), 0)
+			if name, ok := strings.CutSuffix(entry.Name, reservation.CapacitySuffix); ok && !entry.IsLabel && !yield(name, field.Value) {
+				return
 			}
 		}
-		*row = builder.Row(row.ID, attrs, row.Labels())
-		changed = append(changed, *row)
 	}
-	return table.Check(changed)
+}
+
+// checkOffer refuses a host that is meant to be reserved, and cannot be.
+func checkOffer(row *table.Row) error {
+	field, named := row.Find(reservation.HomeLabel)
+	if !named {
+		return nil
+	}
+	if home := field.Word.Value().Text; home == "" || strings.Contains(home, "/") {
+		return errors.New(reservation.HomeLabel + " must be a label that names a home")
+	}
+	for name := range capacities(row) {
+		if left, given := row.Find(name + reservation.LeftSuffix); given && left.Word.Value().IsLabel {
+			return fmt.Errorf("host %q: %s%s is an attribute that the node adds, and cannot be a label", row.ID, name, reservation.LeftSuffix)
+		}
+	}
+	return nil
+}
+
+// addLeft gives a host that can be reserved an attribute for what is left of each of its capacities, if that is known.
+// These count towards none of a report's limits.
+func (s *Service) addLeft(report *gossip.Report, builder *table.Builder) {
+	field, named := report.Find(reservation.HomeLabel)
+	if !named {
+		return
+	}
+	home, attrs := field.Word.Value().Text, report.Attrs()
+	all, known := s.reserved(home)
+	reserved := all[reservation.HostPrefix(home, report.ID)]
+	for name, capacity := range capacities(&report.Row) {
+		if report.LeftUnknown = !known; known && all != nil {
+			attrs[name+reservation.LeftSuffix] = max(capacity-float64(reserved[name]), 0)
+		} else {
+			delete(attrs, name+reservation.LeftSuffix)
+		}
+	}
+	report.Row = builder.Row(report.ID, attrs, report.Labels())
 }
 
 // Reserved lists a home's reservations.
@@ -130,9 +161,9 @@ func (r *Routed) Reserved(ctx context.Context, home string) (Reserved, error) {
 			reserved[host].Add(amounts)
 		}
 		if !answer.More {
-			break
+			return reserved, nil
 		}
 		after = answer.Next
 	}
-	return reserved, nil
+	return nil, errors.New("the home has too many reservations to follow")
 }

@@ -56,8 +56,16 @@ func Key(home, host string, nonce uint64, amounts Amounts) string {
 
 // Parse returns a key's [HostPrefix] and amounts. Those are nil if it is no reservation's.
 func Parse(key string) (prefix string, amounts Amounts) {
-	prefix = key[:strings.LastIndexByte(key, '/')+1]
-	_, pairs, _ := strings.Cut(key[len(prefix):], ",")
+	// A name may have slashes, but a home or an escaped host has none.
+	parts := strings.SplitN(key, "/", 4)
+	if len(parts) < 4 {
+		return "", nil
+	}
+	prefix = strings.TrimSuffix(key, parts[3])
+	nonce, pairs, _ := strings.Cut(parts[3], ",")
+	if strings.Contains(nonce, "/") {
+		return prefix, nil
+	}
 	amounts = Amounts{}
 	for pair := range strings.SplitSeq(pairs, ",") {
 		name, number, _ := strings.Cut(pair, "=")

@@ -242,7 +242,7 @@ func reachedNone(coverage []*kestrelv1.Coverage) bool {
 // gaps counts those that are the fleet's own fault, and may pass.
 func gaps(covers []handover.Cover) (count int) {
 	for _, cover := range covers {
-		if cover.Gap != kestrelv1.Coverage_NONE && cover.Gap != kestrelv1.Coverage_LOST_HOSTS {
+		if cover.Gap != kestrelv1.Coverage_NONE && cover.Gap != kestrelv1.Coverage_LOST_HOSTS && cover.Gap != kestrelv1.Coverage_LEFT_UNKNOWN {
 			count++
 		}
 	}

@@ -97,6 +97,7 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 		answer.Unsettled = answer.Isolated || !m.settled(n.now)
 	}
 	covers = append(covers, n.absences(m, q)...)
+	covers = append(covers, n.unknownLeft(m, q)...)
 	if request.Group.Roster != group.Shard.Roster {
 		covers = append(covers, unknown)
 	}

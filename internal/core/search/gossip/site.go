@@ -28,6 +28,8 @@ type Report struct {
 	Last bool
 	// Later is how long after the time of its call the report was made, at the least.
 	Later time.Duration
+	// LeftUnknown says that the row lacks what is left of the host's capacities, since its reservations could not be read.
+	LeftUnknown bool
 	Call
 }
 
@@ -44,7 +46,8 @@ type host struct {
 	id   string
 	hash uint64
 	// row has no site while the host is only announced. Its first report is then made after Born.
-	row table.Row
+	row         table.Row
+	leftUnknown bool
 	// expectedUntil is when the host will be absent, and Never after its last report.
 	expectedUntil clock.Time
 	// spoke is when the host last did, and heard the same but for the node's pauses since.
@@ -217,7 +220,7 @@ func (n *Node) store(report Report) {
 	if n.site.heed(&report, row.Born, n.now); h.row.Site != "" && row.Born < h.row.Born {
 		return
 	}
-	h.row = row
+	h.row, h.leftUnknown = row, report.LeftUnknown
 	if h.batched != n.site.batches {
 		h.batched = n.site.batches
 		n.site.heard++

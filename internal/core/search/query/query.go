@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/table"
 )
 
@@ -196,4 +198,9 @@ func (q *Query) MayMatchSite(site, region string) bool {
 // NamesSites is false if [Query.MayMatchSite] is the same for all sites of a region.
 func (q *Query) NamesSites() bool {
 	return slices.ContainsFunc(q.terms, func(term *condition) bool { return term.name == "site" })
+}
+
+// NamesLeft reports whether the answer may depend on what is left of hosts' capacities.
+func (q *Query) NamesLeft() bool {
+	return slices.ContainsFunc(q.terms, func(term *condition) bool { return strings.HasSuffix(term.name, reservation.LeftSuffix) })
 }

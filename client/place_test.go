@@ -1,0 +1,79 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+// hostsIn makes hosts whose home's name says how it answers.
+func hostsIn(home string, count int) (hosts []Host) {
+	for i := range count {
+		host, _ := NewHost(fmt.Sprint(home, i), nil, map[string]string{"reserve_in": home})
+		hosts = append(hosts, host)
+	}
+	return hosts
+}
+
+func reserveByHome(ctx context.Context, host Host) (*Lease, error) {
+	home, _ := host.Label("reserve_in")
+	if !sleep.For(ctx, cmp.Or(map[string]time.Duration{"dead": time.Hour, "slow": 10 * time.Second}[home], 50*time.Millisecond)) {
+		return nil, cmp.Or(map[string]error{"dead": ErrUnknown}[home], ErrRefused)
+	}
+	if err := map[string]error{"full": ErrHeld, "quota": ErrOverQuota, "unknown": ErrInvalid}[home]; err != nil {
+		return nil, err
+	}
+	return &Lease{}, nil
+}
+
+func TestPlacingGetsPastTheBestHostsAndSaysFullOnlyIfItKnows(t *testing.T) {
+	free := hostsIn("free", 200)
+	for name, fleet := range map[string]struct {
+		// hosts come best first. Searches give the full ones until lag has passed.
+		hosts      []Host
+		lag        time.Duration
+		incomplete bool
+		want       error
+	}{
+		"the best are full":        {hosts: append(hostsIn("full", 150), free...), lag: time.Hour},
+		"the best are over quota":  {hosts: append(hostsIn("quota", 5000), free...)},
+		"the best have no home":    {hosts: append(hostsIn("unknown", 5000), free...)},
+		"the best home is dead":    {hosts: append(hostsIn("dead", 100), free...)},
+		"the only home is slow":    {hosts: hostsIn("slow", 3)},
+		"the only home refuses":    {hosts: hostsIn("quota", 3), want: ErrOverQuota},
+		"all are full":             {hosts: hostsIn("full", 3), lag: 3 * time.Second, want: ErrHeld},
+		"some have yet to be seen": {hosts: hostsIn("full", 5000), lag: time.Hour, want: ErrRefused},
+		"answers are incomplete":   {incomplete: true, want: ErrRefused},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			search := func(_ context.Context, q Query) (*Answer, error) {
+				hosts := slices.DeleteFunc(slices.Clone(fleet.hosts), func(host Host) bool {
+					home, _ := host.Label("reserve_in")
+					return strings.Contains(q.Where, home) || home == "full" && time.Since(began) > fleet.lag
+				})
+				hosts = hosts[:min(len(hosts), q.AmongBest)]
+				rand.Shuffle(len(hosts), reflect.Swapper(hosts))
+				return &Answer{Hosts: hosts[:min(len(hosts), q.Limit)], Incomplete: fleet.incomplete, Missing: []Gap{{}}}, nil
+			}
+			q, err := Query{OrderBy: "cpu"}.withRoom(map[string]int64{"cores": 1})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), limits.RequestTimeout)
+			defer cancel()
+			_, _, err = newPlacing(q, search, reserveByHome).run(ctx)
+			require.ErrorIs(t, err, fleet.want, name)
+		})
+	}
+}
