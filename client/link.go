@@ -89,9 +89,8 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	if isNew {
 		s.ownSite, s.ownAddress = opened.OwnSite, opened.OwnAddress
 	}
-	if s.site, s.readableKey = opened.Site, opened.ReadableKey; atFirst {
-		s.neighbours = opened.Neighbours
-	}
+	s.site, s.readableKey = opened.Site, opened.ReadableKey
+	s.noteNeighbours(n, opened.Neighbours)
 	s.unlock()
 	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.forRenewals()).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err

@@ -18,9 +18,10 @@ const answerHeadStart = 300 * time.Millisecond
 func (s *Session) move(from *link, moveTo []string) *link {
 	s.mu.Lock()
 	ctx, cancel := context.WithDeadline(s.life, from.answeredAt.Add(moveTime))
+	dismissed := from.dismissed
 	s.unlock()
 	defer cancel()
-	go s.renewAlone(ctx, from.node, from.guestOf)
+	go s.renewAlone(ctx, dismissed, from.node, from.guestOf)
 	l := s.reconnect(from.node, moveTo)
 	switch {
 	case l == nil:
@@ -33,11 +34,13 @@ func (s *Session) move(from *link, moveTo []string) *link {
 }
 
 // renewAlone renews without a stream, with each node that is not nil and has answered the last time.
-func (s *Session) renewAlone(ctx context.Context, nodes ...*node) {
+// A session that has been dismissed writes nothing, so it says so. Or the stopping node would earn it more time without writes.
+func (s *Session) renewAlone(ctx context.Context, dismissed bool, nodes ...*node) {
 	awaited := make([]atomic.Bool, len(nodes))
 	for sleep.For(ctx, limits.RenewalPeriod) && s.awaitPulse(ctx) {
 		s.mu.Lock()
 		request := s.renewal(s.renewals.next(), true)
+		request.Stalled = request.Stalled || dismissed
 		s.unlock()
 		for i, n := range nodes {
 			if n != nil && !awaited[i].Swap(true) {

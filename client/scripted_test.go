@@ -66,7 +66,8 @@ type scriptedNode struct {
 	lastRenewal        *kestrelv1.RenewRequest
 	renewals, openings int
 	// trials counts the reads, and the renewals outside a stream.
-	trials int
+	trials    int
+	lastAlone *kestrelv1.RenewRequest
 	// These go with every answer to a renewal.
 	onlySlow bool
 	grace    time.Duration
@@ -201,6 +202,7 @@ func (n *scriptedNode) Renew(_ context.Context, renewal *kestrelv1.RenewRequest)
 	word := &kestrelv1.RenewResponse{Echo: renewal.Echo}
 	n.locked(func() {
 		n.trials++
+		n.lastAlone = renewal
 		for _, c := range n.confirming {
 			if !n.hung {
 				word.Confirmations = append(word.Confirmations, &kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Sequence: renewal.Sequence})

@@ -43,11 +43,16 @@ const (
 )
 
 // ports are the listeners for clients. That for health is nil unless it is configured.
-type ports struct{ grpc, http, health net.Listener }
+type ports struct {
+	grpc, http, health net.Listener
+	// crowd has the connections of the first two.
+	crowd *inflow.Crowd
+}
 
 // openPorts binds the client ports, so that a taken one stops the node before it touches its data.
 func (n *Node) openPorts() (err error) {
 	crowd := inflow.NewCrowd(budget.ClientConnections(), idleAfter)
+	n.ports.crowd = crowd
 	n.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "kestrel_client_connections_dropped_total", Help: "Client connections that were closed because the node had too many.",
 	}, func() float64 { return float64(crowd.Dropped()) }))
@@ -147,7 +152,12 @@ func (n *Node) serve() {
 		if web.Shutdown(ctx) != nil {
 			web.Close()
 		}
-		context.AfterFunc(ctx, n.GRPC.Stop)
+		context.AfterFunc(ctx, func() {
+			// gRPC would wait out the handshake of a connection that says nothing.
+			n.ports.grpc.Close()
+			n.ports.crowd.Disperse()
+			n.GRPC.Stop()
+		})
 		n.GRPC.GracefulStop()
 	})
 }

@@ -38,6 +38,30 @@ func (s *session) refuges() []string {
 	return addresses
 }
 
+// destinations adds to the refuges, which may be switched off, the voters of this site's cell. Some of those run as long as the cell does.
+func (s *session) destinations() []string {
+	addresses := s.refuges()
+	for _, site := range s.server.otherVoters() {
+		if !slices.Contains(addresses, site.Addr) {
+			addresses = append(addresses, site.Addr)
+		}
+	}
+	return addresses
+}
+
+// otherVoters lists the voters of this site's cell, without this site.
+func (g *Server) otherVoters() (sites []topology.Site) {
+	table := g.config.Caller.Table()
+	own, _ := table.Home(g.config.Site)
+	voters, _ := table.Voters(own)
+	for _, name := range voters {
+		if site, known := g.config.Topology().Site(name); known && name != g.config.Site {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
 // inTurn rotates the stand-ins of the node's region, with which a list begins. The first 32 sessions get a b c,
 // and the next b c a, so that a crowded node's do not all go to one.
 func (s *session) inTurn(addresses []string) []string {
@@ -55,16 +79,8 @@ func (s *session) inTurn(addresses []string) []string {
 // unasked would keep its records from heirs that are nearer to their cells. The topology does not say which
 // sites run, so the voters of this site's cell follow: repair replaces those that do not.
 func (g *Server) neighbours() (addresses []string) {
-	fleet, table := g.config.Topology(), g.config.Caller.Table()
-	sites := fleet.StandIns(g.config.Site)
-	own, _ := table.Home(g.config.Site)
-	voters, _ := table.Voters(own)
-	for _, name := range voters {
-		if site, known := fleet.Site(name); known && name != g.config.Site {
-			sites = append(sites, site)
-		}
-	}
-	for _, site := range sites {
+	fleet := g.config.Topology()
+	for _, site := range slices.Concat(fleet.StandIns(g.config.Site), g.otherVoters()) {
 		if fleet.RegionOf(site.Name) == fleet.RegionOf(g.config.Site) && !slices.Contains(addresses, site.Addr) {
 			addresses = append(addresses, site.Addr)
 		}

@@ -44,3 +44,16 @@ func TestAStoppingRegionSpreadsItsSessionsOverTheOthers(t *testing.T) {
 		require.Equal(t, site.Region != "r1", named[site.Addr] == 1, site.Name)
 	}
 }
+
+func TestAStoppingNodeNamesEveryVoterOfItsCell(t *testing.T) {
+	fleet, voters := topologytest.Reference(3, 10), []string{"r1-s3", "r1-s4", "r0-s5", "r0-s6", "r2-s7"}
+	s := &session{server: &Server{config: configOf(t, fleet, "r1-s0")}}
+	table := s.server.config.Caller.Table()
+	cell := table.Cells()[0]
+	table.SetHome("r1-s0", cell, 0)
+	table.Learn(cell, voters, 1)
+	for _, voter := range voters {
+		site, _ := fleet.Site(voter)
+		require.Contains(t, s.destinations(), site.Addr)
+	}
+}

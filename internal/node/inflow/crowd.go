@@ -3,7 +3,9 @@ package inflow
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +65,19 @@ func NewCrowd(limit int, idleAfter time.Duration) *Crowd {
 
 // Dropped counts the connections that were closed for lack of seats.
 func (c *Crowd) Dropped() int64 { return c.dropped.Load() }
+
+// Disperse closes every connection, in whatever state its handshake is.
+func (c *Crowd) Disperse() {
+	var all []*member
+	c.mu.Lock()
+	for _, its := range c.members {
+		all = slices.AppendSeq(all, maps.Keys(its))
+	}
+	c.mu.Unlock()
+	for _, m := range all {
+		m.Close()
+	}
+}
 
 // Listener makes a listener's connections part of the crowd.
 func (c *Crowd) Listener(listener net.Listener) net.Listener { return crowdListener{listener, c} }

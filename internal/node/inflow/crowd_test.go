@@ -59,6 +59,17 @@ func TestACrowdDropsTheIdlestOrElseTheNewcomer(t *testing.T) {
 	})
 }
 
+func TestADispersedCrowdClosesAConnectionThatHasSaidNothing(t *testing.T) {
+	crowd, port := inflow.NewCrowd(2, time.Second), pipes{arriving: make(chan net.Conn, 1)}
+	near, far := net.Pipe()
+	port.arriving <- far
+	_, err := crowd.Listener(port).Accept()
+	require.NoError(t, err)
+	crowd.Disperse()
+	_, err = near.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
+
 func TestACrowdIsSharedAmongIdentities(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, named = 32, 30
