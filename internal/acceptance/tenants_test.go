@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -129,6 +130,14 @@ func TestTenantsShareACluster(t *testing.T) {
 			if strings.Contains(line, "msg=audit") && strings.Contains(line, action) {
 				found = append(found, line)
 			}
+		}
+		if strings.HasPrefix(author, "kind=change") && action != "Backup/ReadBackup" {
+			require.Equal(t, len(found), 2*strings.Count(strings.Join(found, ""), "outcome=begun"), action)
+			found = slices.DeleteFunc(found, func(line string) bool { return strings.Contains(line, "outcome=begun") })
+		}
+		// These commands repeat their call until the change is done.
+		if strings.HasPrefix(action, "Admin/AddHome") || strings.HasPrefix(action, "Admin/SetQuota") {
+			found = found[:min(len(found), 1)]
 		}
 		require.Len(t, found, 1, action)
 		require.Contains(t, found[0], author)

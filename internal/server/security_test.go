@@ -98,6 +98,8 @@ func TestSecurity(t *testing.T) {
 	for name, test := range map[string]func(secured){
 		"every port needs an identity": everyPortNeedsAnIdentity,
 		"roles limit callers":          rolesLimitCallers,
+		"every method is guarded":      everyMethodIsGuarded,
+		"expiry cuts a live call":      expiryCutsALiveCall,
 		"revocation cuts a live call":  revocationCutsALiveCall,
 		"rotation needs no restart":    rotationNeedsNoRestart,
 		"values stay out of logs":      valuesStayOutOfLogs,

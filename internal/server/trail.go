@@ -9,6 +9,7 @@ import (
 
 func (n *Node) startTrail() error {
 	n.trail = trail.New(n.Log, n.Metrics)
+	n.OnStop(n.trail.Flush)
 	n.audited = &trail.Registrar{ServiceRegistrar: n.GRPC, Trail: n.trail}
 	n.gate.Refused = func(identity, from string, cause error) { n.trail.Deny(identity, from, "connect: "+cause.Error()) }
 	return nil

@@ -4754,7 +4754,9 @@ type Voided struct {
 	// Stands for the rest: unless it is zero, no acquire of this or an earlier date applies.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The log index of the last change.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// Whose session it is, since format 7.
+	Identity      string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4829,6 +4831,13 @@ func (x *Voided) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Voided) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
 }
 
 type SessionRound struct {
@@ -7192,14 +7201,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bidentity\x18\x03 \x01(\tR\bidentity\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1c\n" +
 	"\tsuccessor\x18\x05 \x01(\x06R\tsuccessor\x12\x16\n" +
-	"\x06chosen\x18\x06 \x01(\bR\x06chosen\"\x94\x01\n" +
+	"\x06chosen\x18\x06 \x01(\bR\x06chosen\"\xb0\x01\n" +
 	"\x06Voided\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1a\n" +
 	"\bacquires\x18\x03 \x03(\x06R\bacquires\x12\x14\n" +
 	"\x05dates\x18\x04 \x03(\x04R\x05dates\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\xfc\x01\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bidentity\x18\a \x01(\tR\bidentity\"\xfc\x01\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +

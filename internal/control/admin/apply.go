@@ -285,6 +285,8 @@ func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Regi
 			old := directory.Site(a.atlas.Map(id), site.Name)
 			verb, added.State = "change", old.GetState()
 			added.WithRegion = old.GetWithRegion()
+		} else if regionDrained(a.atlas.Map(id)) {
+			verb, added.State, added.WithRegion = "add drained", wire.SiteEntry_DRAINED, true
 		}
 		change := a.change(id, "%s site %s in region %s", verb, site.Name, region.Name)
 		change.Sites = append(change.Sites, added)

@@ -78,6 +78,12 @@ func planEvacuation(m *wire.Map, request *kestrelv1.DrainRegionRequest) (_ *wire
 	return change, sites, nil
 }
 
+// regionDrained reports whether a region is drained as a whole, and none of its sites has been put back in service since.
+func regionDrained(m *wire.Map) bool {
+	active := func(site *wire.SiteEntry) bool { return site.State == wire.SiteEntry_ACTIVE }
+	return slices.ContainsFunc(m.GetSites(), (*wire.SiteEntry).GetWithRegion) && !slices.ContainsFunc(m.GetSites(), active)
+}
+
 // orderDuty tells every cell that some sites are off duty, or back on it.
 func (s *Server) orderDuty(ctx context.Context, sites []string, undo bool) error {
 	_, err := s.toEveryCell(ctx, func() *wire.Operation {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -49,4 +50,30 @@ func TestARegionsUndoingEndsOnlyItsOwnDrainAndWatchingChangesNothing(t *testing.
 			}
 		}
 	})
+}
+
+func TestASiteThatJoinsADrainedRegionIsDrainedWithIt(t *testing.T) {
+	atlas := foundedAtlas()
+	change := func(id group.ID, change *wire.Change) {
+		next, err := directory.Changed(atlas.Map(id), change)
+		require.NoError(t, err)
+		atlas, _ = atlas.With(next)
+	}
+	region := group.ID(atlas.Region("r0").Group)
+	drain := func(undo bool) {
+		planned, _, err := planEvacuation(atlas.Map(region), &kestrelv1.DrainRegionRequest{Undo: undo})
+		require.NoError(t, err)
+		change(region, planned)
+	}
+	stateOf := func(name string) wire.SiteEntry_State { site, _ := atlas.Site(name); return site.State }
+	drain(false)
+	plan, err := planApply(atlas, fleetOf(0, 4, 4, 3), allAnswer)
+	require.NoError(t, err)
+	for _, id := range plan.order {
+		change(id, plan.changes[id])
+	}
+	require.Equal(t, wire.SiteEntry_DRAINED, stateOf("r0-s3"))
+	require.Equal(t, wire.SiteEntry_ACTIVE, stateOf("r1-s3"))
+	drain(true)
+	require.Equal(t, wire.SiteEntry_ACTIVE, stateOf("r0-s3"))
 }

@@ -79,12 +79,13 @@ func compact(before *wire.Before) *wire.Before {
 // commit makes what the last acquire did to the record final.
 func (r *record) commit() { r.provisional, r.before = false, nil }
 
-func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
+func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) *wire.Result {
+	id := SessionID(operation.Session)
 	if cancel.Acquire == 0 && cancel.Fence != 0 {
 		return s.endWithdrawn(id, cancel)
 	}
 	if s.has(fullCancels) {
-		s.void(h, id, cancel)
+		s.void(h, id, operation.Identity, cancel)
 	} else {
 		s.keepReceipt(cancel.Acquire, cancelledIn(h))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -206,5 +207,19 @@ func TestACancelOfOneOfSeveralAcquiresLeavesTheirBundleInOnePool(t *testing.T) {
 			c.ok(cancel(2, "h/1", late.Id))
 			c.chainHasOneHeir(pool)
 		})
+	}
+}
+
+func TestNoIdentityPushesOutAnothersCancels(t *testing.T) {
+	for format, want := range map[replica.Format]wire.Code{replica.Format060: wire.Code_OK, replica.Format070: wire.Code_CANCELLED} {
+		c := newCell(t)
+		c.SetFormat(format)
+		c.overtake(1, 1<<40, 5)
+		for i := range uint64(2 * maxVoidedWeight) {
+			flood := cancel(100+i, "h/late", 1<<41+i)
+			flood.Identity = "controller/greedy"
+			c.ok(flood)
+		}
+		c.expect(want, c.lateAcquire(1, 1<<40, 5))
 	}
 }

@@ -115,4 +115,6 @@ const (
 	drainsByOwnSite
 	// Waiters at drained sites come after the others, wherever the owner is.
 	offDutyWaitersAlwaysLast
+	// Identities share a cell's memory of cancels fairly.
+	sharedCancels
 )

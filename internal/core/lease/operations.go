@@ -90,7 +90,7 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 	case *wire.Operation_Acquire:
 		return s.acquire(operation, h, kind.Acquire)
 	case *wire.Operation_Cancel:
-		return s.cancel(SessionID(operation.Session), h, kind.Cancel)
+		return s.cancel(operation, h, kind.Cancel)
 	case *wire.Operation_Answered:
 		return s.answered(SessionID(operation.Session), kind.Answered)
 	case *wire.Operation_Release:

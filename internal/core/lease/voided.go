@@ -15,7 +15,7 @@ const (
 	// A home names this many of a session's overtaken acquires. A floor on dates stands for the rest.
 	maxVoided = 256
 	// Past maxVoidedWeight names and floors, a cell lets names give way to floors. Only once it has
-	// that many floors does it forget the oldest, beginning with sessions that are not attached.
+	// that many floors does it forget any: the oldest of the identities that have most, beginning with sessions that are not attached.
 	maxVoidedWeight = 1 << 15
 )
 
@@ -47,7 +47,7 @@ func (v *voided) refuse(home string, operation *wire.Operation) *wire.Result {
 }
 
 // void makes sure that an acquire never applies from now on.
-func (s *State) void(h *home, session SessionID, cancel *wire.Cancel) {
+func (s *State) void(h *home, session SessionID, identity string, cancel *wire.Cancel) {
 	if s.receipts.find(cmp.Or(cancel.Operation, cancel.Acquire)) != nil {
 		// It has arrived, and the horizon stops any copy that outlasts its receipt.
 		return
@@ -57,6 +57,9 @@ func (s *State) void(h *home, session SessionID, cancel *wire.Cancel) {
 		entry.Acquires, entry.Dates = append(entry.Acquires, cancel.Acquire), append(entry.Dates, cancel.Date)
 	}
 	entry.Index = s.index
+	if s.has(sharedCancels) {
+		entry.Identity = strings.Clone(identity)
+	}
 	s.putVoided(entry, maxVoided)
 	s.trimVoided()
 }
@@ -102,6 +105,13 @@ func (s *State) trimVoided() {
 	oldest := slices.SortedFunc(maps.Values(s.voided.entries), func(a, b *wire.Voided) int {
 		return cmp.Or(attached(a)-attached(b), cmp.Compare(a.Index, b.Index), cmp.Compare(a.Session, b.Session), strings.Compare(a.Home, b.Home))
 	})
+	// An entry's depth is how many of its identity's would outlast it. The deepest go first.
+	depths, kept := map[*wire.Voided]int{}, map[string]int{}
+	for _, entry := range slices.Backward(oldest) {
+		depths[entry] = kept[entry.Identity]
+		kept[entry.Identity]++
+	}
+	slices.SortStableFunc(oldest, func(a, b *wire.Voided) int { return depths[b] - depths[a] })
 	full := func() bool { return s.voided.weight > maxVoidedWeight*7/8 }
 	for _, entry := range oldest {
 		if full() && len(entry.Acquires) > 0 {

@@ -137,6 +137,9 @@ func (g *Server) cancel(who caller, request *kestrelv1.CancelRequest, finish fin
 	if s, err := g.session(who); err == nil {
 		body.GetCancel().Date = cmp.Or(request.Renewal, s.renewal.Load())
 		body.GetCancel().Operation = who.operationID(request.RequestId, s.opening.Load())
+	} else if err := who.MayUseKey(request.Key); err != nil {
+		// Only an open session can have asked under wider prefixes.
+		return nil, err
 	}
 	return simple(body, home, request.Key, finish), nil
 }

@@ -227,6 +227,7 @@ func (s *session) translate(l *link, grants []*wire.Grant) []*kestrelv1.SessionE
 		default:
 			s.follow(l, true)
 			s.server.metrics.grants.Inc()
+			s.server.notePushed(s.who, grant)
 			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_GRANTED, Grant: s.grant(grant)})
 		}
 	}

@@ -6,28 +6,47 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/node/trail"
+	"example.com/kestrel/internal/wire"
 )
 
 // noteOperator puts an operator's use of a record on the audit trail. A development cluster has no certificates, and
 // so nobody to name.
 func (g *Server) noteOperator(who caller, op *kestrelv1.Operation) {
-	if g.config.Trail == nil || who.Withdrawn == nil || op.GetGet() != nil {
-		return
+	if g.audits(who) && op.GetGet() == nil {
+		g.config.Trail.Note(trail.Record, who.name, who.connection, func() (action, outcome string) { return describeOperation(op), "asked" })
 	}
-	g.config.Trail.Note(trail.Record, who.name, who.connection, func() (action, outcome string) { return describeOperation(op), "asked" })
+}
+
+// notePushed is noteOperator for a record that the session has not asked for, as an heir or in a handoff.
+func (g *Server) notePushed(who caller, grant *wire.Grant) {
+	if g.audits(who) && grant.Acquire == 0 && !grant.Recalled && !grant.Repeated {
+		g.config.Trail.Note(trail.Record, who.name, who.connection, func() (action, outcome string) { return "receive " + grant.Key, "granted" })
+	}
+}
+
+func (g *Server) audits(who caller) bool {
+	return g.config.Trail != nil && who.IsOperator() && who.Withdrawn != nil
 }
 
 func describeOperation(op *kestrelv1.Operation) string {
 	switch request := op.Kind.(type) {
 	case *kestrelv1.Operation_Acquire:
-		return "acquire " + request.Acquire.GetKey()
+		acquires := []string{"acquire " + request.Acquire.GetKey()}
+		for _, mate := range request.Acquire.GetCreate().GetMates() {
+			acquires = append(acquires, "acquire "+mate.Key)
+		}
+		return strings.Join(acquires, ", ")
 	case *kestrelv1.Operation_Cancel:
 		return "cancel " + request.Cancel.GetKey()
 	case *kestrelv1.Operation_Release:
-		if to := request.Release.GetTo(); to != "" {
-			return fmt.Sprintf("hand %s to %s", request.Release.Key, to)
+		what := request.Release.GetKey()
+		if fences := request.Release.GetBundleFences(); len(fences) > 0 {
+			what += fmt.Sprint(" and its bundle's fences ", fences)
 		}
-		return "release " + request.Release.GetKey()
+		if to := request.Release.GetTo(); to != "" {
+			return fmt.Sprintf("hand %s to %s", what, to)
+		}
+		return "release " + what
 	}
 	var writes []string
 	for _, m := range op.GetBatch().GetMutations() {

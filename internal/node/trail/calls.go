@@ -21,14 +21,14 @@ import (
 type Registrar struct {
 	grpc.ServiceRegistrar
 	Trail *Trail
-	// last is the latest change, with its caller and outcome.
-	last atomic.Value
+	// restoring is the connection and the action of the latest page of a restore.
+	restoring atomic.Value
 }
 
 // changes reports whether a method can be an operator's change. A new one of Admin or Backup is, until it is listed as a view.
 func changes(method string) bool {
 	switch method {
-	case kestrelv1.Ownership_Revoke_FullMethodName, kestrelv1.Ownership_Drain_FullMethodName:
+	case kestrelv1.Ownership_Revoke_FullMethodName, kestrelv1.Ownership_Drain_FullMethodName, kestrelv1.Ownership_CloseSession_FullMethodName:
 		return true
 	}
 	return !strings.HasPrefix(method, "/kestrel.v1.Ownership/") && !auth.Views(method)
@@ -58,18 +58,31 @@ func (r *Registrar) RegisterService(description *grpc.ServiceDesc, service any) 
 
 func shortName(method string) string { return strings.TrimPrefix(method, "/kestrel.v1.") }
 
+// intercept writes one line before the call, since the node may die in it, and one with its outcome. The two count as one event.
 func (r *Registrar) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	response, err := handler(ctx, request)
-	if !auth.From(ctx).IsOperator() || routine(request) {
-		return response, err
+	caller, kind := auth.From(ctx), kindOf(request)
+	// In a development cluster every controller is an operator, with no certificate.
+	if !caller.IsOperator() || onlyLooks(request) || kind == Record && caller.Withdrawn == nil {
+		return handler(ctx, request)
 	}
-	action, outcome := shortName(info.FullMethod)+fields(request.(proto.Message).ProtoReflect()), outcomeOf(response, err)
-	// A command repeats its call until the change is done, and a restore sends many pages. Only a revoke does something new each time.
-	call := [...]string{addressOf(ctx), action, outcome}
-	if r.last.Swap(call) != call || info.FullMethod == kestrelv1.Ownership_Revoke_FullMethodName {
-		r.Trail.Changed(ctx, action, outcome)
+	from, action := addressOf(ctx), shortName(info.FullMethod)+fields(request.(proto.Message).ProtoReflect())
+	if page := [...]string{from, action}; info.FullMethod == kestrelv1.Backup_RestorePage_FullMethodName && r.restoring.Swap(page) == page {
+		return handler(ctx, request)
+	}
+	written := r.Trail.Note(kind, caller.String(), from, func() (string, string) { return action, "begun" })
+	response, err := handler(ctx, request)
+	if written {
+		r.Trail.tell(kind, caller.String(), from, action, outcomeOf(response, err))
 	}
 	return response, err
+}
+
+// kindOf tells a call on the caller's own session, which any controller may make, from a change.
+func kindOf(request any) Kind {
+	if own, can := request.(interface{ GetSession() string }); can && own.GetSession() != "" {
+		return Record
+	}
+	return Change
 }
 
 // Changed notes a change by the operator whose call this is.
@@ -86,11 +99,7 @@ func addressOf(ctx context.Context) string {
 	return ""
 }
 
-// routine reports whether a request only looks, or does no more than a controller may.
-func routine(request any) bool {
-	if drain, is := request.(*kestrelv1.DrainRequest); is && drain.Session != "" {
-		return true
-	}
+func onlyLooks(request any) bool {
 	if watching, can := request.(interface{ GetWatch() bool }); can && watching.GetWatch() {
 		return true
 	}
@@ -120,11 +129,11 @@ func fields(message protoreflect.Message) string {
 			text.WriteString(fields(value.Message()))
 		case field.Kind() == protoreflect.MessageKind:
 		case field.IsList():
-			for j := range min(value.List().Len(), maxTextRunes) {
-				fmt.Fprintf(&text, " %s=%s", field.Name(), abridge(value.List().Get(j).String()))
+			for j := range value.List().Len() {
+				fmt.Fprintf(&text, " %s=%s", field.Name(), value.List().Get(j))
 			}
 		default:
-			fmt.Fprintf(&text, " %s=%s", field.Name(), abridge(value.String()))
+			fmt.Fprintf(&text, " %s=%s", field.Name(), value)
 		}
 	}
 	return text.String()

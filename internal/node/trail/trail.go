@@ -4,10 +4,11 @@ package trail
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -36,8 +37,8 @@ const (
 	others        = "others"
 	// Lines that were left out are counted in one, this long after the first.
 	sumUpAfter = time.Second
-	// maxTextRunes bounds what a caller can put into a line.
-	maxTextRunes = 1024
+	// maxTextBytes bounds the action and the outcome in one line.
+	maxTextBytes = 1024
 )
 
 // Trail is safe for concurrent use.
@@ -67,21 +68,68 @@ func New(log *slog.Logger, metrics prometheus.Registerer) *Trail {
 	}
 }
 
-// Note writes a line, unless the identity is past its limit. Only then does it ask what happened.
-func (t *Trail) Note(kind Kind, identity, from string, describe func() (action, outcome string)) {
+// Note writes a line, unless the identity is past its limit, and reports whether it has. Only then does it ask what happened.
+func (t *Trail) Note(kind Kind, identity, from string, describe func() (action, outcome string)) (written bool) {
 	t.events.WithLabelValues(string(kind)).Inc()
-	if t.admit(kind, identity) {
+	if written = t.admit(kind, identity); written {
 		action, outcome := describe()
-		t.write(kind, identity, "from", from, "action", abridge(action), "outcome", abridge(outcome))
+		t.tell(kind, identity, from, action, outcome)
+	}
+	return written
+}
+
+// Deny notes a denial. Its text is a stranger's, who gets one line.
+func (t *Trail) Deny(identity, from, action string) {
+	t.Note(Denial, identity, from, func() (string, string) {
+		first, rest := cut(action)
+		if rest != "" {
+			first += "..."
+		}
+		return first, "denied"
+	})
+}
+
+// Flush writes the counts that are still due, before the node stops.
+func (t *Trail) Flush() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for kind, authors := range t.authors {
+		for _, a := range authors {
+			t.sumUp(kind, a)
+		}
 	}
 }
 
-// Deny notes a denial.
-func (t *Trail) Deny(identity, from, action string) {
-	t.Note(Denial, identity, from, func() (string, string) { return action, "denied" })
+// tell writes all of an action and its outcome, in numbered parts if one line cannot hold them.
+func (t *Trail) tell(kind Kind, identity, from, action, outcome string) {
+	for part, more := 1, true; more; part++ {
+		var someAction, someOutcome string
+		someAction, action = cut(action)
+		someOutcome, outcome = cut(outcome)
+		details := []any{"from", from, "action", someAction, "outcome", someOutcome}
+		if more = action+outcome != ""; more || part > 1 {
+			details = append(details, "part", part)
+		}
+		t.write(kind, identity, details...)
+	}
 }
 
-func abridge(text string) string { return fmt.Sprintf("%.*s", maxTextRunes, text) }
+// cut takes a line's worth from the start of a text, if possible up to the end of an item.
+func cut(text string) (first, rest string) {
+	if len(text) <= maxTextBytes {
+		return text, ""
+	}
+	for _, separator := range []string{", ", "; ", " "} {
+		if i := strings.LastIndex(text[:maxTextBytes], separator); i > 0 {
+			return text[:i], text[i+len(separator):]
+		}
+	}
+	end := maxTextBytes
+	for end > maxTextBytes-utf8.UTFMax && !utf8.RuneStart(text[end]) {
+		end--
+	}
+	return text[:end], text[end:]
+}
 
 func (t *Trail) write(kind Kind, identity string, details ...any) {
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
@@ -99,17 +147,21 @@ func (t *Trail) admit(kind Kind, identity string) bool {
 	}
 	a.omitted++
 	if a.omitted == 1 {
-		time.AfterFunc(sumUpAfter, func() { t.sumUp(kind, a) })
+		time.AfterFunc(sumUpAfter, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.sumUp(kind, a)
+		})
 	}
 	return false
 }
 
+// sumUp counts an identity's omitted lines in one. The caller holds the lock.
 func (t *Trail) sumUp(kind Kind, a *author) {
-	t.mu.Lock()
-	omitted := a.omitted
-	a.omitted = 0
-	t.mu.Unlock()
-	t.write(kind, a.name, "omitted", omitted)
+	if a.omitted > 0 {
+		t.write(kind, a.name, "omitted", a.omitted)
+		a.omitted = 0
+	}
 }
 
 func (t *Trail) author(kind Kind, identity string) *author {

@@ -2,18 +2,22 @@ package trail
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/net/auth"
 )
 
 func TestEveryEventIsWrittenOrCountedWithinTheRate(t *testing.T) {
@@ -59,4 +63,57 @@ func TestALineHasNoValueOrToken(t *testing.T) {
 	page := &kestrelv1.RestorePageRequest{Source: 7, Page: &kestrelv1.BackupPage{Records: []*kestrelv1.BackupRecord{{Key: "a/b", Value: []byte("secret")}}}}
 	require.Equal(t, " source=7", fields(page.ProtoReflect()))
 	require.Equal(t, " undo=true", fields((&kestrelv1.DrainRequest{Session: "secret", Undo: true}).ProtoReflect()))
+}
+
+func textTrail() (*Trail, *bytes.Buffer) {
+	log := &bytes.Buffer{}
+	return New(slog.New(slog.NewTextHandler(log, nil)), prometheus.NewRegistry()), log
+}
+
+func TestEachChangeHasALineBeforeItTakesEffect(t *testing.T) {
+	trail, log := textTrail()
+	registrar := &Registrar{Trail: trail}
+	ctx := auth.With(t.Context(), auth.Identity{Role: auth.RoleOperator, Name: "admin", Withdrawn: func() bool { return false }})
+	for method, request := range map[string]any{
+		kestrelv1.Admin_SetQuota_FullMethodName:         &kestrelv1.SetQuotaRequest{},
+		kestrelv1.Ownership_Drain_FullMethodName:        &kestrelv1.DrainRequest{Session: "secret"},
+		kestrelv1.Ownership_CloseSession_FullMethodName: &kestrelv1.CloseSessionRequest{Session: "secret"},
+	} {
+		require.True(t, changes(method), method)
+		for range 3 {
+			log.Reset()
+			_, err := registrar.intercept(ctx, request, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) {
+				require.Contains(t, log.String(), shortName(method)+" outcome=begun")
+				return request, nil
+			})
+			require.NoError(t, err)
+			require.Contains(t, log.String(), shortName(method)+" outcome=ok")
+		}
+	}
+}
+
+func TestALongActionLosesNoItem(t *testing.T) {
+	trail, log := textTrail()
+	var items []string
+	for i := range 256 {
+		items = append(items, fmt.Sprintf("put home/%s %d.", strings.Repeat("é", i), i))
+	}
+	trail.Note(Record, "operator/admin", "", func() (string, string) { return strings.Join(items, ", "), "asked" })
+	for _, item := range items {
+		require.Contains(t, log.String(), item)
+	}
+	for line := range strings.Lines(log.String()) {
+		require.Less(t, len(line), 2*maxTextBytes)
+	}
+}
+
+func TestAStopCountsWhatWasOmitted(t *testing.T) {
+	trail, log := textTrail()
+	synctest.Test(t, func(*testing.T) {
+		for range linesAtOnce + 7 {
+			trail.Deny("viewer/noc", "", "read")
+		}
+		trail.Flush()
+	})
+	require.Contains(t, log.String(), "omitted=7")
 }
