@@ -2,18 +2,13 @@ package client
 
 import (
 	"context"
-	"errors"
-	"io"
 	"iter"
 	"maps"
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // Cursor is where a feed resumes: for each home, the position of the last batch that was applied. Save it with the changes.
@@ -31,10 +26,18 @@ type FeedBatch struct {
 	Kind           FeedKind
 	Home, Position string
 	Changes        []Change
-	// For [FeedStatus]: how many homes have yet to catch up, and the first 100 of them that cannot be read now.
+	// For [FeedStatus]: how many homes are not known to be current, and the first 100 of them that cannot be read now.
+	// "*" stands for homes that may have been added.
 	Behind      int
 	Unreachable []string
+	// AsOf is set in a status with no home behind. The batches before it have every write that was acknowledged by then.
+	AsOf time.Time
+
+	message *kestrelv1.FeedBatch
 }
+
+// Message returns the batch as the API gave it, if the feed is [ForBackup].
+func (b FeedBatch) Message() *kestrelv1.FeedBatch { return b.message }
 
 // FeedKind says what a batch is.
 type FeedKind string
@@ -49,7 +52,8 @@ const (
 	FeedChanges FeedKind = "changes"
 	// FeedProgress only moves the position, past changes outside the prefix.
 	FeedProgress FeedKind = "progress"
-	// FeedStatus is of no home. One comes first, and another whenever it would differ.
+	// FeedStatus is of no home. One comes first, and another whenever it would differ. Within [FeedCurrentFor]
+	// of the last moment that the feed can vouch for, one says that homes are behind, whatever the cause.
 	FeedStatus FeedKind = "status"
 )
 
@@ -61,18 +65,18 @@ var feedKinds = map[kestrelv1.FeedBatch_Kind]FeedKind{
 	kestrelv1.FeedBatch_STATUS:   FeedStatus,
 }
 
-// FeedOption changes where a feed starts.
-type FeedOption func(*kestrelv1.FeedRequest)
+// FeedOption changes where a feed starts, or what it yields.
+type FeedOption func(*feed)
 
 // FromNow gives an empty snapshot to the homes that exist now and are not in the cursor.
-func FromNow() FeedOption { return func(request *kestrelv1.FeedRequest) { request.FromNow = true } }
+func FromNow() FeedOption { return func(f *feed) { f.request.FromNow = true } }
 
-// A node sends a status every second, so one that is silent for feedSilence is left. A large page, or a start without the root, may only be slow, so each
-// silence doubles that, up to maxFeedSilence, until a feed has caught up.
-const (
-	feedSilence    = 4 * time.Second
-	maxFeedSilence = 2 * time.Minute
-)
+// EveryStatus also yields the statuses that differ only in AsOf, about two a second. It is for a consumer that passes the
+// batches on, and must judge for itself whether they are current where they arrive.
+func EveryStatus() FeedOption { return func(f *feed) { f.everyStatus = true } }
+
+// ForBackup has [FeedBatch.Message] give all that a restore needs.
+func ForBackup() FeedOption { return func(f *feed) { f.request.ForBackup = true } }
 
 // Feed yields a snapshot of the records under a prefix and then every change to them, once, in whole batches, and in order
 // within each home. The prefix is read as a certificate's is: "nyc/billing/", the key space "subscribers.", "*/radios/" in every
@@ -82,96 +86,85 @@ const (
 // no node answers within the client's timeout, or if the changes after the cursor are no longer kept ([ErrCompacted]).
 func (c *Client) Feed(ctx context.Context, prefix string, cursor Cursor, options ...FeedOption) iter.Seq2[FeedBatch, error] {
 	return func(yield func(FeedBatch, error) bool) {
-		f := feed{client: c, request: &kestrelv1.FeedRequest{Prefix: prefix, Cursor: Cursor{}}, yield: yield, silence: feedSilence}
+		f := &feed{request: &kestrelv1.FeedRequest{Prefix: prefix, Cursor: Cursor{}}, yield: yield}
 		maps.Copy(f.request.Cursor, cursor)
 		for _, option := range options {
-			option(f.request)
+			option(f)
 		}
-		if err := f.run(ctx); err != nil {
-			yield(FeedBatch{}, err)
-		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		pages, ended := make(chan feedPage), make(chan error, 1)
+		go func() { ended <- (&feedCalls{client: c, request: f.request, pages: pages}).run(ctx) }()
+		f.consume(pages, ended)
 	}
 }
 
+// feed is the consumer's side. It never waits for a node, and so can always take back its word that no home is behind.
 type feed struct {
-	client *Client
-	// request is the one that would resume the feed.
-	request *kestrelv1.FeedRequest
-	yield   func(FeedBatch, error) bool
-	status  *kestrelv1.FeedBatch
-	silence time.Duration
-	giveUp  time.Time
+	// request belongs to the calls once they have begun, but for its options.
+	request     *kestrelv1.FeedRequest
+	everyStatus bool
+	yield       func(FeedBatch, error) bool
+	// status is the last that was yielded. While that has no home behind, asOf is the last moment that the feed can vouch for.
+	status *FeedBatch
+	asOf   clock.Instant
+	homes  int
 }
 
-func (f *feed) run(ctx context.Context) error {
-	if err := checkText(f.request.Prefix); err != nil {
-		return err
-	}
-	c := f.client
-	for f.giveUp = time.Now().Add(c.timeout); ; sleep.For(ctx, retryPause) {
-		reaching, cancel := context.WithDeadline(ctx, f.giveUp)
-		n, err := c.reachReader(reaching, c.reader.Load())
-		cancel()
-		if err == nil {
-			err = f.follow(ctx, n)
+func (f *feed) consume(pages <-chan feedPage, ended <-chan error) {
+	for f.checkCurrent() {
+		var look <-chan time.Time
+		if !f.asOf.IsZero() {
+			// A timer counts no suspend.
+			look = time.After(min(currentLeft(f.asOf), time.Second))
 		}
-		if err == nil || ctx.Err() != nil {
-			return nil
-		}
-		final := ReadError(err)
-		if !passing(final) || time.Now().After(f.giveUp) {
-			return final
-		}
-		if n != nil {
-			c.readFrom(c.after(n))
-		}
-	}
-}
-
-// follow reads one stream until it fails. The error is nil if the consumer has had enough.
-func (f *feed) follow(ctx context.Context, n *node) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silent := time.AfterFunc(f.silence, cancel)
-	defer silent.Stop()
-	stream, err := kestrelv1.NewOwnershipClient(n.data).Feed(ctx, f.request, generatedCodec)
-	for answered := false; err == nil; answered = true {
-		var response *kestrelv1.FeedResponse
-		response, err = stream.Recv()
-		if !silent.Stop() {
-			f.silence = min(2*f.silence, maxFeedSilence)
-		}
-		for _, batch := range response.GetBatches() {
-			if !f.deliver(batch) {
-				return nil
+		select {
+		case <-look:
+		case page := <-pages:
+			f.homes = page.homes
+			for _, batch := range page.batches {
+				if !f.deliver(batch, page.asOf) {
+					return
+				}
 			}
+		case err := <-ended:
+			if err != nil {
+				f.yield(FeedBatch{}, err)
+			}
+			return
 		}
-		if answered {
-			f.giveUp = time.Now().Add(f.client.timeout)
-		}
-		silent.Reset(f.silence)
 	}
-	if ctx.Err() != nil || errors.Is(err, io.EOF) {
-		return status.Error(codes.Unavailable, "the feed's node has fallen silent")
-	}
-	return err
 }
 
-func (f *feed) deliver(batch *kestrelv1.FeedBatch) bool {
-	if batch.Kind == kestrelv1.FeedBatch_STATUS {
-		if batch.Behind == 0 {
-			// A home that is made from here on needs its snapshot.
-			f.request.FromNow, f.silence = false, feedSilence
-		}
-		if f.status != nil && f.status.Behind == batch.Behind && slices.Equal(f.status.Unreachable, batch.Unreachable) {
-			return true
-		}
-		f.status = batch
-	}
+// checkCurrent yields a status if the last has run out. Like those below, it reports whether the consumer wants more.
+func (f *feed) checkCurrent() bool {
+	return f.asOf.IsZero() || currentLeft(f.asOf) > 0 || f.deliverStatus(FeedBatch{Kind: FeedStatus}, f.asOf)
+}
+
+func (f *feed) deliver(batch *kestrelv1.FeedBatch, asOf clock.Instant) bool {
 	public := FeedBatch{Kind: feedKinds[batch.Kind], Home: batch.Home, Position: batch.Position, Behind: int(batch.Behind), Unreachable: batch.Unreachable}
-	for _, change := range batch.Changes {
-		public.Changes = append(public.Changes, Change{changeKinds[change.Kind], change.Revision, recordOf(change.Record)})
+	if f.request.ForBackup {
+		public.message = batch
 	}
-	Cursor(f.request.Cursor).Advance(public)
-	return f.yield(public, nil)
+	if public.Kind == FeedStatus {
+		return f.deliverStatus(public, asOf)
+	}
+	for _, change := range batch.Changes {
+		public.Changes = append(public.Changes, changeOf(change))
+	}
+	return f.checkCurrent() && f.yield(public, nil)
+}
+
+func (f *feed) deliverStatus(status FeedBatch, asOf clock.Instant) bool {
+	f.asOf = clock.Instant{}
+	switch {
+	case status.Behind > 0:
+	case currentLeft(asOf) > 0:
+		f.asOf, status.AsOf = asOf, asOf.Time()
+	default:
+		status.Behind = max(f.homes, 1)
+	}
+	same := f.status != nil && f.status.Behind == status.Behind && slices.Equal(f.status.Unreachable, status.Unreachable)
+	f.status = &status
+	return same && !f.everyStatus || f.yield(status, nil)
 }

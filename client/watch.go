@@ -117,10 +117,14 @@ func (w *watch) followAt(ctx context.Context, n *node, timeout *time.Timer) erro
 			}
 		}
 		for _, change := range response.Changes {
-			if !w.yield(Change{changeKinds[change.Kind], change.Revision, recordOf(change.Record)}, nil) {
+			if !w.yield(changeOf(change), nil) {
 				return nil
 			}
 		}
 		w.after = max(w.after, response.Revision)
 	}
+}
+
+func changeOf(change *kestrelv1.Change) Change {
+	return Change{changeKinds[change.Kind], change.Revision, recordOf(change.Record), change.Relabelled}
 }

@@ -34,7 +34,7 @@ func backupCommand() *cobra.Command {
 			spoolOutput(c.command)
 			return followBackup(ctx, c, args[0])
 		}
-		return takeBackup(ctx, c, args[0], request)
+		return takeBackup(ctx, c, args[0], request, nil)
 	})
 	command.Flags().BoolVar(&request.Salvage, "salvage", false, "read a cell that has no majority from its best replica, which may lack acknowledged writes")
 	command.Flags().BoolVar(&follow, "follow", false, "go on until stopped, saving every change in FILE"+backupfile.ChangesSuffix+"; resume if that exists")
@@ -42,8 +42,8 @@ func backupCommand() *cobra.Command {
 	return command
 }
 
-func takeBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest) error {
-	summary, err := saveBackup(ctx, c, path, request)
+func takeBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest, last func(source uint64) error) error {
+	summary, err := saveBackup(ctx, c, path, request, last)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,9 @@ func takeBackup(ctx context.Context, c *connection, path string, request *kestre
 		warningLines(summary.Warnings), countHomes(summary.Homes), path, backup.Generation(summary.Fence))
 }
 
-func saveBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest) (summary *kestrelv1.BackupSummary, err error) {
+// saveBackup takes a last step, if there is one, before the file appears.
+func saveBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest, last func(source uint64) error,
+) (summary *kestrelv1.BackupSummary, err error) {
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return nil, usagef("%w", err)
 	}
@@ -61,7 +63,7 @@ func saveBackup(ctx context.Context, c *connection, path string, request *kestre
 	if err != nil {
 		return nil, err
 	}
-	err = backupfile.Write(path, func() (*kestrelv1.BackupFrame, error) {
+	err = backupfile.WriteAfter(path, func() (*kestrelv1.BackupFrame, error) {
 		// A node that hangs must not hang a scheduled backup for ever.
 		defer time.AfterFunc(c.timeout+backupSilence, cancel).Stop()
 		frame, err := stream.Recv()
@@ -73,7 +75,7 @@ func saveBackup(ctx context.Context, c *connection, path string, request *kestre
 			}
 		}
 		return frame, err
-	})
+	}, last)
 	if errors.Is(err, fs.ErrExist) {
 		err = usagef("%w, and a backup replaces none", err)
 	}

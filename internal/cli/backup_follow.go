@@ -20,7 +20,7 @@ const followRetry = time.Second
 
 // followBackup takes a backup unless it has been taken, and then saves every change beside it.
 func followBackup(ctx context.Context, c *connection, path string) error {
-	if _, err := os.Lstat(path + backupfile.ChangesSuffix); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := startFollowing(ctx, c, path); err != nil {
 			return err
 		}
@@ -30,13 +30,17 @@ func followBackup(ctx context.Context, c *connection, path string) error {
 		return err
 	}
 	changes, cursor, err := backupfile.ResumeChanges(path+backupfile.ChangesSuffix, source)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return usagef("%s already exists without a file of changes, and a backup replaces none", path)
+	} else if err != nil {
 		return usagef("%w", err)
 	}
 	defer changes.Close()
-	return whileSaving(ctx, changes.Sync, func(ctx context.Context) error {
+	status := newSavedStatus(func(batch client.FeedBatch) { _ = c.printBatch(batch) }) // The backup matters more than its report.
+	defer status.stop()
+	return whileSaving(ctx, status.due, func() error { return status.after(changes.Sync) }, func(ctx context.Context) error {
 		for {
-			switch err := saveChanges(ctx, c, changes, cursor); {
+			switch err := saveChanges(ctx, c, changes, cursor, status); {
 			case errors.Is(err, client.ErrCompacted):
 				return fmt.Errorf("%w. What has been saved can be restored; start a new backup", err)
 			case !errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrDenied):
@@ -51,6 +55,11 @@ func followBackup(ctx context.Context, c *connection, path string) error {
 
 // startFollowing gets a cursor before it takes the backup, so that no change lies between the two.
 func startFollowing(ctx context.Context, c *connection, path string) error {
+	changes, err := backupfile.BeginChanges(path + backupfile.ChangesSuffix)
+	if err != nil {
+		return usagef("%w", err)
+	}
+	defer changes.Close()
 	cursor := client.Cursor{}
 	for batch, err := range c.Feed(ctx, "", nil, client.FromNow()) {
 		if err != nil {
@@ -64,14 +73,8 @@ func startFollowing(ctx context.Context, c *connection, path string) error {
 			break
 		}
 	}
-	if err := takeBackup(ctx, c, path, &kestrelv1.ReadBackupRequest{WithChanges: true}); err != nil {
-		return err
-	}
-	source, err := sourceOf(path)
-	if err != nil {
-		return err
-	}
-	return backupfile.StartChanges(path+backupfile.ChangesSuffix, source, cursor)
+	began := time.Now()
+	return takeBackup(ctx, c, path, &kestrelv1.ReadBackupRequest{WithChanges: true}, func(source uint64) error { return changes.Start(source, cursor, began) })
 }
 
 func sourceOf(path string) (uint64, error) {
@@ -82,33 +85,17 @@ func sourceOf(path string) (uint64, error) {
 	return file.Source, file.Close()
 }
 
-var (
-	savedBatchKinds = map[client.FeedKind]kestrelv1.FeedBatch_Kind{
-		client.FeedChanges: kestrelv1.FeedBatch_CHANGES, client.FeedSnapshot: kestrelv1.FeedBatch_SNAPSHOT,
-		client.FeedSynced: kestrelv1.FeedBatch_SYNCED, client.FeedProgress: kestrelv1.FeedBatch_PROGRESS,
-	}
-	savedChangeKinds = map[client.ChangeKind]kestrelv1.Change_Kind{
-		client.Written: kestrelv1.Change_PUT, client.Deleted: kestrelv1.Change_DELETE, client.OwnerChanged: kestrelv1.Change_OWNER,
-	}
-)
-
-func saveChanges(ctx context.Context, c *connection, changes *backupfile.Changes, cursor client.Cursor) error {
-	for batch, err := range c.Feed(ctx, "", cursor) {
+func saveChanges(ctx context.Context, c *connection, changes *backupfile.Changes, cursor client.Cursor, status *savedStatus) error {
+	for batch, err := range c.Feed(ctx, "", cursor, client.ForBackup(), client.EveryStatus()) {
 		if err != nil {
 			return err
 		}
+		if caughtUp(batch) {
+			changes.Date(batch.AsOf)
+		}
 		if batch.Kind == client.FeedStatus {
-			_ = c.printBatch(batch) // The backup matters more than its report.
-			continue
-		}
-		saved := &kestrelv1.FeedBatch{Kind: savedBatchKinds[batch.Kind], Home: batch.Home, Position: batch.Position}
-		for _, change := range batch.Changes {
-			r := change.Record
-			saved.Changes = append(saved.Changes, &kestrelv1.Change{Kind: savedChangeKinds[change.Kind], Revision: change.Revision, Record: &kestrelv1.Record{
-				Key: r.Key, Value: r.Value, Version: r.Version, Owner: r.Owner, Fence: uint64(r.Fence), Bundle: r.Bundle, Pool: r.Pool,
-			}})
-		}
-		if err := changes.Append(saved); err != nil {
+			status.received(batch, len(cursor))
+		} else if err := changes.Append(batch.Message()); err != nil {
 			return err
 		}
 		cursor.Advance(batch)
@@ -117,9 +104,9 @@ func saveChanges(ctx context.Context, c *connection, changes *backupfile.Changes
 }
 
 // openWithChanges is openBackup, but applies the changes that were saved beside the backup.
-func openWithChanges(path string, without bool) (*backupfile.File, error) {
+func openWithChanges(path string, options *restoreOptions) (*backupfile.File, error) {
 	base, err := openBackup(path)
-	if err != nil || !base.Summary.WithChanges || without {
+	if err != nil || !base.Summary.WithChanges || options.withoutChanges {
 		return base, err
 	}
 	defer base.Close()
@@ -129,9 +116,20 @@ func openWithChanges(path string, without bool) (*backupfile.File, error) {
 	}
 	// The merged file lasts for as long as it is open.
 	defer os.RemoveAll(scratch)
-	merged := filepath.Join(scratch, "merged")
-	if err := base.Merge(path+backupfile.ChangesSuffix, merged); err != nil {
+	merged, merge := filepath.Join(scratch, "merged"), base.Merge
+	if options.partialChanges {
+		merge = base.MergeWhatIsWhole
+	}
+	if err := merge(path+backupfile.ChangesSuffix, merged); errors.Is(err, backupfile.ErrPartial) {
+		return nil, usagef("%w (--partial-changes restores those that are left)", err)
+	} else if err != nil {
 		return nil, usagef("%w (--without-changes restores the backup as it was first taken)", err)
 	}
-	return openBackup(merged)
+	file, err := openBackup(merged)
+	if err != nil {
+		return nil, err
+	}
+	// The changes may grow between two tries. It is the same restore even so, and each home's edition says whether that has changed.
+	file.Source = base.Source
+	return file, nil
 }

@@ -45,7 +45,7 @@ func feedCommand() *cobra.Command {
 		if *fromNow && len(file.cursor) == 0 {
 			options = append(options, client.FromNow())
 		}
-		return whileSaving(ctx, file.save, func(ctx context.Context) error {
+		return whileSaving(ctx, nil, file.save, func(ctx context.Context) error {
 			for batch, err := range c.Feed(ctx, args[0], file.cursor, options...) {
 				if err != nil {
 					return err
@@ -67,18 +67,23 @@ func caughtUp(batch client.FeedBatch) bool {
 	return batch.Kind == client.FeedStatus && batch.Behind == 0
 }
 
-// whileSaving calls save beside follow in each savePeriod, and once more after it.
-func whileSaving(ctx context.Context, save func() error, follow func(context.Context) error) error {
+// whileSaving calls save beside follow in each savePeriod and whenever that is due, and once more after it.
+func whileSaving(ctx context.Context, due sleep.Signal, save func() error, follow func(context.Context) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.Go(func() error {
-		for sleep.For(ctx, savePeriod) {
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-due:
+			case <-time.After(savePeriod):
+			}
 			if err := save(); err != nil {
 				return err
 			}
 		}
-		return nil
 	})
 	err := follow(ctx)
 	stop()
@@ -91,6 +96,8 @@ func whileSaving(ctx context.Context, save func() error, follow func(context.Con
 type jsonChange struct {
 	Event    client.ChangeKind `json:"event"`
 	Revision uint64            `json:"revision"`
+	// Relabelled marks an owner event in which only the pool or the bundle has changed.
+	Relabelled bool `json:"relabelled,omitempty"`
 	jsonRecord
 }
 
@@ -108,7 +115,7 @@ func (c *connection) printBatch(batch client.FeedBatch) error {
 	var text strings.Builder
 	for _, change := range batch.Changes {
 		record, line := describe(change.Record, change.Kind == client.Written)
-		object.Changes = append(object.Changes, jsonChange{change.Kind, change.Revision, record})
+		object.Changes = append(object.Changes, jsonChange{change.Kind, change.Revision, change.Relabelled, record})
 		if !c.json {
 			fmt.Fprintf(&text, "\n  %d %s %s", change.Revision, change.Kind, line)
 		}

@@ -65,7 +65,7 @@ func (c change) recoverCells(ctx context.Context, cells []string, options recove
 			return codedError{exitRefused, fmt.Errorf("%s is retired, and %s does not exist: name the file that the recovery saved. "+
 				"If it is lost, use restore --home or admin open-home for each home that status names", cell, options.save)}
 		}
-		if _, err := saveBackup(ctx, c.connection, options.save, &kestrelv1.ReadBackupRequest{Cell: cell, OtherCells: others}); err != nil {
+		if _, err := saveBackup(ctx, c.connection, options.save, &kestrelv1.ReadBackupRequest{Cell: cell, OtherCells: others}, nil); err != nil {
 			return err
 		}
 	}

@@ -28,6 +28,7 @@ type restoreOptions struct {
 	dryRun         bool
 	newLedger      bool
 	withoutChanges bool
+	partialChanges bool
 }
 
 // choose divides homes into those to restore and the others.
@@ -61,12 +62,14 @@ records: 1 for the first restore, and one more for each after it, from whichever
 	flags.StringSliceVar(&options.homes, "home", nil, "restore only these `homes`")
 	flags.BoolVar(&options.dryRun, "dry-run", false, "only check the file, the generation and the cluster")
 	flags.BoolVar(&options.withoutChanges, "without-changes", false, "leave out what backup --follow has saved since FILE was taken")
+	flags.BoolVar(&options.partialChanges, "partial-changes", false, "if what backup --follow has saved is damaged or cut short, restore it up to there")
+	command.MarkFlagsMutuallyExclusive("without-changes", "partial-changes")
 	requireFlags(command, "generation")
 	return command
 }
 
 func (c change) restore(ctx context.Context, path string, options *restoreOptions) error {
-	file, err := openWithChanges(path, options.withoutChanges)
+	file, err := openWithChanges(path, options)
 	if err != nil {
 		return err
 	}
@@ -96,6 +99,9 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	intake, err := begin(ctx)
 	if err != nil {
 		return err
+	}
+	if !intake.KnowsEditions && slices.ContainsFunc(summary.Homes, func(home *kestrelv1.BackupHome) bool { return home.Edition > 0 }) {
+		return usagef("the node is of an earlier release: restore a followed backup through an upgraded node, or with that release's command")
 	}
 	if intake.AddedHomes > intake.RoomForHomes {
 		return usagef("the backup adds %s, and the cluster has room for %d", overview.Count(int(intake.AddedHomes), "home"), intake.RoomForHomes)

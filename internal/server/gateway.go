@@ -6,7 +6,6 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/node/gateway"
-	"example.com/kestrel/internal/wire"
 )
 
 // leaveTimeout is how long a stopping node waits for its controllers to move to other nodes.
@@ -15,8 +14,8 @@ const leaveTimeout = 3 * time.Second
 func (n *Node) startGateway() error {
 	server := gateway.New(gateway.Config{
 		Site: n.Site.Name, Network: n.Network, Topology: n.Topology, Caller: n.Caller, Trail: n.trail,
-		RootHomes: func() []*wire.HomeEntry { return n.Maps.Atlas().Root().GetHomes() },
-		Renewals:  n.Host.Renewals(), Metrics: n.Metrics, Logger: n.Log, Codec: &n.codec, Incarnation: n.membership.mark,
+		Maps:     n.Maps,
+		Renewals: n.Host.Renewals(), Metrics: n.Metrics, Logger: n.Log, Codec: &n.codec, Incarnation: n.membership.mark,
 	})
 	kestrelv1.RegisterOwnershipServer(n.audited, server)
 	n.Ownership = server

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/control/backupfile"
 )
@@ -17,7 +19,7 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 	t.Parallel()
 	old, file := start(t, 1, 1, 1), filepath.Join(t.TempDir(), "monday")
 	changes := file + backupfile.ChangesSuffix
-	session := old.session(client.Controller{Name: "member", Pool: "pool"})
+	session := old.session(client.Controller{Name: "member", Pool: "pool", Failback: true})
 	follow := func() *exec.Cmd {
 		command := old.Command("backup", file, "--follow")
 		require.NoError(t, command.Start())
@@ -47,17 +49,52 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 	old.put(session, "later/new", []byte("in a new home"), client.InBundle("other"))
 	old.put(session, "r0-s0/changed", []byte("the last write"))
 	killAfter(resumed, "in a new home", "the last write")
-	want := old.contents("")
+	want, plain := old.contents(""), filepath.Join(t.TempDir(), "plain")
+	old.Expect(0, "saved", "backup", plain)
 
 	next, restore := start(t, 1), []string{"restore", file, "--generation", "1", "--region", "r0"}
 	require.NoError(t, os.Rename(changes, changes+".away"))
 	next.Expect(2, "--without-changes", restore...)
 	next.Expect(0, "3 records of 3 homes", append(restore, "--without-changes", "--dry-run")...)
 	require.NoError(t, os.Rename(changes+".away", changes))
-	start(t, 1, 1, 1).Expect(2, "does not say which region home later was in", "restore", file, "--generation", "1", "--dry-run")
+	requireSameAsPlain(t, file, plain)
+	next.Expect(0, "enforces", "admin", "quota", "*/other/", "--records", "5")
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
+	// A follower that runs on adds to the file, which is still the same backup.
+	before, err := os.Stat(changes)
+	require.NoError(t, err)
+	beside := follow()
+	old.await("the file to grow", func() bool {
+		now, err := os.Stat(changes)
+		return err == nil && now.Size() > before.Size()+300
+	})
+	killAfter(beside)
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
 	require.Equal(t, want, next.contents(""))
 	next.Expect(4, "over quota", "hold", "later/tenant/x")
 	next.Expect(4, "start a new backup", "backup", file, "--follow")
+}
+
+func requireSameAsPlain(t *testing.T, followed, plain string) {
+	open := func(path string) *backupfile.File {
+		file, err := backupfile.Open(path)
+		require.NoError(t, err)
+		t.Cleanup(func() { file.Close() })
+		return file
+	}
+	labels := func(file *backupfile.File) map[string]string {
+		all := map[string]string{}
+		for _, home := range file.Summary.Homes {
+			all[home.Name] = home.Region
+		}
+		require.NoError(t, file.Pages(func(page *kestrelv1.BackupPage) error {
+			for _, r := range page.Records {
+				all[r.Key] = fmt.Sprintln(r.Version, r.Fence, r.Bundle, r.Pool, r.Origin, r.Lot)
+			}
+			return nil
+		}))
+		return all
+	}
+	require.NoError(t, open(followed).Merge(followed+backupfile.ChangesSuffix, plain+".merged"))
+	require.Equal(t, labels(open(plain)), labels(open(plain+".merged")))
 }

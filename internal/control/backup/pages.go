@@ -16,7 +16,7 @@ import (
 	"example.com/kestrel/internal/wire/hostwire"
 )
 
-// stamp is what a cell knows as a home's source. It names the attempt, by its floor, as well as the
+// stamp is what a cell knows as a home's source. It names the attempt, by its floor plus the home's edition, as well as the
 // backup: a home keeps it for ever, and a later restore of the same file must not pass for a resumed one.
 func stamp(source, attempt uint64) uint64 {
 	if attempt == 0 {
@@ -52,7 +52,7 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 	err := each(homes, func(i int, home *kestrelv1.BackupHome) (err error) {
 		cell, epoch := place(home.Name)
 		state := s.accounts[cell].home(home.Name)
-		attempt := attemptOf(state, source, intake.Floor)
+		attempt := attemptOf(state, source, intake.Floor+home.Edition)
 		// The revision leaps too, so a watcher that resumes from before is told to list again.
 		page := &wire.ExportPage{Source: stamp(source, attempt), Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
 		if home.Lost {

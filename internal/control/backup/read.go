@@ -40,6 +40,7 @@ type reading struct {
 func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest, send func(*kestrelv1.BackupFrame) error) error {
 	r := &reading{Keeper: k, send: send, saved: map[string]bool{}, summary: &kestrelv1.BackupSummary{
 		Cluster: k.Topology().Cluster, ClusterId: k.ClusterID, TakenAt: time.Now().UTC().Format(time.RFC3339), WithChanges: request.WithChanges,
+		LotsByHolder: true,
 	}}
 	var err error
 	if request.Cell != "" {
@@ -232,7 +233,7 @@ func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []s
 }
 
 func (r *reading) copyHome(records, values, hosts lease.Cursor, home string) (count uint64, err error) {
-	page, size, lots := &kestrelv1.BackupPage{Home: home}, 0, map[uint64]uint64{}
+	page, size := &kestrelv1.BackupPage{Home: home}, 0
 	err = lease.ReadRecords(records, values, home, func(saved *wire.SavedRecord) error {
 		if size >= pageBytes {
 			page.Next = page.Records[len(page.Records)-1].Key
@@ -244,9 +245,8 @@ func (r *reading) copyHome(records, values, hosts lease.Cursor, home string) (co
 		record := &kestrelv1.BackupRecord{
 			Key: saved.Key, Value: saved.Value, Version: saved.Version, Fence: saved.Fence, Bundle: saved.Bundle, Pool: saved.Pool, Origin: saved.Origin,
 		}
-		if holder := cmp.Or(saved.Owner.GetSession(), saved.LastOwner); saved.Bundle != "" && holder != 0 {
-			record.Lot = cmp.Or(lots[holder], uint64(len(lots)+1))
-			lots[holder] = record.Lot
+		if saved.Bundle != "" {
+			record.Lot = lease.Lot(lease.SessionID(cmp.Or(saved.Owner.GetSession(), saved.LastOwner)))
 		}
 		page.Records, size, count = append(page.Records, record), size+record.SizeVT(), count+1
 		return nil

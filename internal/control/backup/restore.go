@@ -39,7 +39,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if taken := Generation(request.Summary.Fence); request.Generation <= taken || request.Generation > MaxGeneration {
 		return nil, invalidf("the backup is of generation %d, so the new one must be from %d to %d", taken, taken+1, MaxGeneration)
 	}
-	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: uint64(request.Generation) << lease.GenerationShift}
+	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: uint64(request.Generation) << lease.GenerationShift, KnowsEditions: true}
 	if err := awaitIncarnation(ctx, k.readRoot); err != nil {
 		return nil, err
 	}
@@ -147,7 +147,7 @@ func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, err
 	}
 	for _, home := range request.Summary.Homes {
-		if state := s.holders[home.Name].state; state.GetRecords() > 0 && !filledBy(state, request.Source, floor) && !state.Restoring && !home.Lost {
+		if state := s.holders[home.Name].state; state.GetRecords() > 0 && !filledBy(state, request.Source, floor+home.Edition) && !state.Restoring && !home.Lost {
 			return nil, refusef("home %s has %s, and a restore overwrites none", home.Name, overview.Count(int(state.Records), "record"))
 		}
 	}
@@ -158,7 +158,7 @@ func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginResto
 func (k *Keeper) checkShortages(ctx context.Context, s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64) error {
 	filling := map[group.ID]bool{}
 	for _, home := range request.Summary.Homes {
-		if h := s.holders[home.Name]; home.Records > 0 && s.answers(h.cell) && (h.state.GetRestoring() || !filledBy(h.state, request.Source, floor)) {
+		if h := s.holders[home.Name]; home.Records > 0 && s.answers(h.cell) && (h.state.GetRestoring() || !filledBy(h.state, request.Source, floor+home.Edition)) {
 			filling[h.cell] = true
 		}
 	}
@@ -208,9 +208,13 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 		change.Restored = request.Source
 	}
 	change.RestoresMore = (request.More || !listsAll(request.Summary)) && change.Restored != 0
-	if root.Quotas == nil {
+	// The cluster that made the backup may have removed quotas since, and so may another after its restore.
+	foreign := request.Summary.GetIncarnation() != root.Incarnation && change.FenceFloor != 0
+	if root.Quotas == nil || root.AwaitsRestore || foreign {
+		// Of two for one prefix, the later stays.
+		both := slices.Concat(request.Summary.GetQuotas(), quota.Public(root.Quotas))
 		var err error
-		if change.Quotas, err = quota.With(nil, request.Summary.GetQuotas()...); err != nil {
+		if change.Quotas, err = quota.With(root.Quotas, both...); err != nil {
 			return nil, invalidf("the backup's quotas: %v", err)
 		}
 	}

@@ -2,19 +2,18 @@ package backupfile
 
 import (
 	"bufio"
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -23,12 +22,16 @@ import (
 
 // A backup that is followed has a second file, to which the batches of a feed are appended:
 //
-//	"kestrel-changes 1\n" | frame ...
+//	head | frame ...
+//	head: "kestrel-changes 1\n" | frames with lengths, to the end of the first block
 //	frame: the payload's length (4) | its CRC-32C (4) | payload
-//	payload: 'b' | FeedBatch, or 'm' | the backup's source (8) | Unix time (8)
+//	payload: 'b' | FeedBatch, or 'm' | the backup's source (8) | Unix time, or lengthFlag and a length (8)
 //
-// The second kind is a mark. One comes first, and another after each sync. So a bad frame with a mark behind it is
-// damage, and one without is an append that a crash has torn.
+// The second kind is a mark. One follows the head, and another each sync. The file has every write from before its time.
+// A bad frame with a mark behind it is damage, and one without is an append that a crash has torn.
+//
+// The head's first length is set after each sync, and so shows a copy that was cut short. The others only keep changes out of the
+// block that this writes again. Files of 0.6.0 have no lengths, and that release takes them for times of no consequence.
 const (
 	// ChangesSuffix is added to the backup's name.
 	ChangesSuffix = ".changes"
@@ -37,6 +40,12 @@ const (
 	frameHeaderBytes  = 8
 	batchTag, markTag = 'b', 'm'
 	bufferBytes       = 1 << 20
+
+	lengthFlag = 1 << 63
+	markBytes  = frameHeaderBytes + 1 + 8 + 8
+	// headMarks puts the last of them wholly past a block of 4 KiB.
+	headMarks = 4096/markBytes + 2
+	headBytes = len(changesHeader) + headMarks*markBytes
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -56,33 +65,102 @@ func appendBatch(data []byte, batch *kestrelv1.FeedBatch) []byte {
 
 func markPrefix(source uint64) []byte { return binary.BigEndian.AppendUint64([]byte{markTag}, source) }
 
-func appendMark(data []byte, source uint64) []byte {
-	return appendFrame(data, binary.BigEndian.AppendUint64(markPrefix(source), uint64(time.Now().Unix())))
+func appendMark(data []byte, source, stamp uint64) []byte {
+	return appendFrame(data, binary.BigEndian.AppendUint64(markPrefix(source), stamp))
 }
 
-// StartChanges makes the file of a backup's changes, with a cursor that is no later than the backup.
-func StartChanges(path string, source uint64, cursor map[string]string) error {
-	data := appendMark([]byte(changesHeader), source)
+func appendLength(data []byte, source uint64, length int64) []byte {
+	return appendMark(data, source, lengthFlag|uint64(length))
+}
+
+func head(source uint64, synced int64) []byte {
+	data := appendLength([]byte(changesHeader), source, synced)
+	for len(data) < headBytes {
+		data = appendLength(data, source, 0)
+	}
+	return data
+}
+
+func openLocked(path string, flag int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: another command may be writing it: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+// Beginning is the file of changes of a backup that has yet to appear. It is written first, so that
+// a command can resume whenever the backup is there, and can otherwise start again.
+type Beginning struct{ file *os.File }
+
+// BeginChanges makes or locks the file, which must hold no change.
+func BeginChanges(path string) (*Beginning, error) {
+	file, err := openLocked(path, os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	for in := bufio.NewReader(from(file, int64(len(changesHeader)))); ; {
+		payload, err := readFrame(in)
+		if batch, _ := decodeBatch(payload); len(batch.GetChanges()) > 0 {
+			err = fmt.Errorf("%s has the changes of another backup: %w", path, fs.ErrExist)
+		}
+		if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		if payload == nil {
+			return &Beginning{file}, nil
+		}
+	}
+}
+
+// Start saves a cursor that is no later than the backup, which has every write from before asOf.
+func (b *Beginning) Start(source uint64, cursor map[string]string, asOf time.Time) error {
+	data := appendMark(nil, source, uint64(asOf.Unix()))
 	for home, position := range cursor {
 		data = appendBatch(data, &kestrelv1.FeedBatch{Kind: kestrelv1.FeedBatch_PROGRESS, Home: home, Position: position})
 	}
-	err := renameio.WriteFile(path, appendMark(data, source), 0o600, renameio.WithTempDir(filepath.Dir(path)))
-	return errors.Join(err, durable.Sync(filepath.Dir(path)))
+	data = appendMark(append(head(source, int64(headBytes+len(data))), data...), source, uint64(asOf.Unix()))
+	if err := replaceFrom(b.file, 0, data); err != nil {
+		return err
+	}
+	return durable.Sync(filepath.Dir(b.file.Name()))
+}
+
+// Close releases the file.
+func (b *Beginning) Close() error { return b.file.Close() }
+
+// replaceFrom gives a file a new end, which it syncs. The next write goes behind that.
+func replaceFrom(file *os.File, offset int64, data []byte) error {
+	if err := file.Truncate(offset); err != nil {
+		return err
+	}
+	if _, err := file.Seek(offset, io.SeekStart); err != nil {
+		return err
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // Changes appends to such a file. It is safe for concurrent use.
 type Changes struct {
-	file   *os.File
-	source uint64
+	file    *os.File
+	source  uint64
+	hasHead bool
 
 	mu       sync.Mutex
 	buffer   *bufio.Writer
+	asOf     int64
 	unsynced bool
 }
 
 // ResumeChanges checks a file, drops a torn end, and returns the cursor at which its feed resumes.
 func ResumeChanges(path string, source uint64) (_ *Changes, cursor map[string]string, err error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
+	file, err := openLocked(path, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -91,15 +169,30 @@ func ResumeChanges(path string, source uint64) (_ *Changes, cursor map[string]st
 			err = errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 		}
 	}()
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, nil, fmt.Errorf("another command may be writing it: %w", err)
-	}
 	cursor = map[string]string{}
-	end, _, err := scanChanges(file, source, func(batch *kestrelv1.FeedBatch, _ int64) { cursor[batch.Home] = batch.Position })
-	if err != nil {
+	s, err := scanChanges(file, source, func(batch *kestrelv1.FeedBatch, _ int64) { cursor[batch.Home] = batch.Position })
+	if err := cmp.Or(err, s.damage); err != nil {
 		return nil, nil, err
 	}
-	return &Changes{file: file, source: source, buffer: bufio.NewWriterSize(file, bufferBytes)}, cursor, file.Truncate(end)
+	// Only what lies before the last mark has surely been synced. After a failed sync the kernel still
+	// shows the rest, but will never save it, so that is written anew.
+	unsure := make([]byte, s.end-s.lastMark)
+	if _, err := file.ReadAt(unsure, s.lastMark); err != nil {
+		return nil, nil, err
+	}
+	if err := replaceFrom(file, s.lastMark, unsure); err != nil {
+		return nil, nil, err
+	}
+	return &Changes{file: file, source: source, hasHead: s.synced > 0, buffer: bufio.NewWriterSize(file, bufferBytes), asOf: s.asOf.Unix()}, cursor, nil
+}
+
+// Date says that every write from before a time has been appended. The next Sync saves that, to the second.
+func (c *Changes) Date(asOf time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if asOf.Unix() != c.asOf {
+		c.asOf, c.unsynced = asOf.Unix(), true
+	}
 }
 
 // Append adds a batch, which the next Sync saves.
@@ -122,88 +215,16 @@ func (c *Changes) Sync() error {
 		return err
 	}
 	c.unsynced = false
-	_, err := c.file.Write(appendMark(nil, c.source))
+	synced, err := c.file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	if _, err := c.file.Write(appendMark(nil, c.source, uint64(c.asOf))); err != nil || !c.hasHead {
+		return err
+	}
+	_, err = c.file.WriteAt(appendLength(nil, c.source, synced), int64(len(changesHeader)))
 	return err
 }
 
 // Close releases the file, and saves nothing.
 func (c *Changes) Close() error { return c.file.Close() }
-
-// scanChanges visits each batch with its offset. It returns where the whole frames end, and the time of the last mark.
-func scanChanges(file *os.File, source uint64, visit func(*kestrelv1.FeedBatch, int64)) (end int64, markedAt time.Time, _ error) {
-	in, mark := bufio.NewReaderSize(from(file, 0), bufferBytes), markPrefix(source)
-	if line, _ := in.ReadSlice('\n'); string(line) != changesHeader {
-		return 0, markedAt, damagedf("it does not start like a file of changes")
-	}
-	for end = int64(len(changesHeader)); ; {
-		payload, err := readFrame(in)
-		if err != nil {
-			return 0, markedAt, err
-		}
-		switch stamp, isMark := bytes.CutPrefix(payload, mark); {
-		case isMark && len(stamp) == 8:
-			markedAt = time.Unix(int64(binary.BigEndian.Uint64(stamp)), 0)
-		case markedAt.IsZero():
-			return 0, markedAt, damagedf("its start is damaged, or the changes are those of another backup")
-		case payload == nil:
-			return end, markedAt, checkTorn(file, end, mark)
-		default:
-			batch, err := decodeBatch(payload)
-			if err != nil {
-				return 0, markedAt, err
-			}
-			visit(batch, end)
-		}
-		end += int64(frameHeaderBytes + len(payload))
-	}
-}
-
-func from(file *os.File, offset int64) io.Reader {
-	return io.NewSectionReader(file, offset, math.MaxInt64-offset)
-}
-
-// readFrame returns nil at the end, and at a frame that is not whole.
-func readFrame(in io.Reader) ([]byte, error) {
-	var header [frameHeaderBytes]byte
-	if _, err := io.ReadFull(in, header[:]); err != nil {
-		return nil, unlessEnd(err)
-	}
-	length := binary.LittleEndian.Uint32(header[:])
-	if length == 0 || length > maxFrameBytes {
-		return nil, nil
-	}
-	payload := make([]byte, length)
-	if _, err := io.ReadFull(in, payload); err != nil || crc32.Checksum(payload, castagnoli) != binary.LittleEndian.Uint32(header[4:]) {
-		return nil, unlessEnd(err)
-	}
-	return payload, nil
-}
-
-func unlessEnd(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil
-	}
-	return err
-}
-
-func decodeBatch(payload []byte) (*kestrelv1.FeedBatch, error) {
-	batch := &kestrelv1.FeedBatch{}
-	if len(payload) == 0 || payload[0] != batchTag || batch.UnmarshalVT(payload[1:]) != nil {
-		return nil, damagedf("this release cannot read one of its changes")
-	}
-	return batch, nil
-}
-
-// checkTorn makes sure that no mark lies behind a bad frame, which may itself be one.
-func checkTorn(file *os.File, bad int64, mark []byte) error {
-	chunk := make([]byte, bufferBytes+len(mark))
-	for offset := bad + frameHeaderBytes + 1; ; offset += bufferBytes {
-		n, err := file.ReadAt(chunk, offset)
-		if bytes.Contains(chunk[:n], mark) {
-			return damagedf("it is damaged after byte %d. To go on without the later changes, cut a copy to that size", bad)
-		}
-		if err != nil {
-			return unlessEnd(err)
-		}
-	}
-}

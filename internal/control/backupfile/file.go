@@ -8,6 +8,7 @@ package backupfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -44,6 +45,11 @@ var ErrDamaged = errors.New("not a usable backup")
 // Write saves a backup's stream. The file appears only once it is whole and synced, and never
 // replaces another. It holds every value, so only its owner may read it.
 func Write(path string, receive func() (*kestrelv1.BackupFrame, error)) error {
+	return WriteAfter(path, receive, nil)
+}
+
+// WriteAfter is Write, but the file appears only once a last step, if there is one, has succeeded with its source.
+func WriteAfter(path string, receive func() (*kestrelv1.BackupFrame, error), last func(source uint64) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
@@ -58,8 +64,14 @@ func Write(path string, receive func() (*kestrelv1.BackupFrame, error)) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	if _, err := verify(file.File); err != nil {
+	written, err := verify(file.File)
+	if err != nil {
 		return fmt.Errorf("read the backup back: %w", err)
+	}
+	if last != nil {
+		if err := last(written.Source); err != nil {
+			return err
+		}
 	}
 	if err := publish(file, path); err != nil {
 		return err
@@ -198,18 +210,21 @@ func markLost(summary *kestrelv1.BackupSummary) {
 
 // checkPages makes sure that the cells will take every page, and that the pages are the summary's.
 func (f *File) checkPages() (err error) {
-	counts, last, fence := map[string]uint64{}, &kestrelv1.BackupPage{}, uint64(0)
+	counts, last, fence := map[string]*kestrelv1.BackupHome{}, &kestrelv1.BackupPage{}, uint64(0)
 	holderless := 0
 	f.Summary, err = f.read(func(page *kestrelv1.BackupPage) error {
 		if _, seen := counts[page.Home]; page.After != last.Next || seen != (page.After != "") || seen && page.Home != last.Home {
 			return damagedf("a page of home %q is out of order", page.Home)
 		}
-		key := page.After
+		key, count := page.After, cmp.Or(counts[page.Home], &kestrelv1.BackupHome{})
 		for _, record := range page.Records {
 			if home, err := limits.Home(record.Key); err != nil || home != page.Home || record.Key <= key || limits.Value(record.Value) != nil {
 				return damagedf("record %q is malformed or out of place", record.Key)
 			}
 			key, fence = record.Key, max(fence, record.Fence)
+			count.Records++
+			count.KeyBytes += uint64(len(record.Key))
+			count.ValueBytes += uint64(len(record.Value))
 			if record.Bundle != "" && record.Lot == 0 {
 				holderless++
 			}
@@ -217,16 +232,18 @@ func (f *File) checkPages() (err error) {
 		if page.Next != "" && (page.Next != key || len(page.Records) == 0) {
 			return damagedf("a page of home %q ends wrongly", page.Home)
 		}
-		counts[page.Home], last = counts[page.Home]+uint64(len(page.Records)), page
+		counts[page.Home], last = count, page
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	for _, home := range f.Summary.Homes {
-		if count, found := counts[home.Name]; !found || count != home.Records {
+		count := counts[home.Name]
+		if count == nil || count.Records != home.Records {
 			return damagedf("home %q is not as the summary says", home.Name)
 		}
+		home.KeyBytes, home.ValueBytes = count.KeyBytes, count.ValueBytes
 		delete(counts, home.Name)
 	}
 	if len(counts) > 0 || last.Next != "" || fence > f.Summary.Fence {

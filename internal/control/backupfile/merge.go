@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -27,6 +26,9 @@ type patch struct {
 	// snapshot has the records of a home that the feed took up later, until they are all there. They then replace the backup's.
 	snapshot map[string]*patched
 	replaces bool
+	// holderless has the labels of the bundles whose holders the changes do not name as the backup does, as in files of 0.6.0.
+	// All of a label then stays together, since parting a bundle would give it two owners.
+	holderless map[string]bool
 }
 
 // patched is what has become of one record.
@@ -37,9 +39,8 @@ type patched struct {
 	fresh bool
 	// batchAt, unless zero, is the offset of the batch with the record's value.
 	batchAt int64
-	// labels, if set, is the record without its value as of its last change of owner. holder is the last who had it.
-	labels *kestrelv1.Record
-	holder string
+	// labels, if set, has the record's bundle, pool, origin and lot as of its last change of owner.
+	labels *kestrelv1.BackupRecord
 }
 
 type merger struct {
@@ -55,9 +56,16 @@ type merger struct {
 	pageBytes int
 }
 
-// Merge writes a new backup that is this one with its changes applied. The same two files always give the same
-// bytes, so a restore can be resumed.
-func (f *File) Merge(changesPath, path string) error {
+// Merge writes a new backup that is this one with its changes applied. A home of the same edition always gets the same
+// pages, so a restore can be resumed.
+func (f *File) Merge(changesPath, path string) error { return f.merge(changesPath, path, false) }
+
+// MergeWhatIsWhole is Merge, but gives a warning in place of ErrPartial.
+func (f *File) MergeWhatIsWhole(changesPath, path string) error {
+	return f.merge(changesPath, path, true)
+}
+
+func (f *File) merge(changesPath, path string, mayLack bool) error {
 	changes, err := os.Open(changesPath)
 	if err != nil {
 		return err
@@ -65,13 +73,20 @@ func (f *File) Merge(changesPath, path string) error {
 	defer changes.Close()
 	m := &merger{changes: changes, summary: proto.CloneOf(f.Summary), patches: map[string]*patch{}}
 	for _, home := range m.summary.Homes {
+		// Even with no change the pages end elsewhere.
+		home.Edition = 1
 		m.patches[home.Name] = &patch{home: home, records: map[string]*patched{}}
 	}
-	_, markedAt, err := scanChanges(changes, f.Source, m.apply)
+	s, err := scanChanges(changes, f.Source, m.apply)
+	if lack := s.lack(); lack != nil && mayLack {
+		m.summary.Warnings = append(m.summary.Warnings, fmt.Sprintf("%s: %v", changesPath, lack))
+	} else {
+		err = cmp.Or(err, lack)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", changesPath, err)
 	}
-	m.summary.TakenAt, m.summary.WithChanges = markedAt.UTC().Format(time.RFC3339), false
+	m.summary.TakenAt, m.summary.WithChanges = s.asOf.UTC().Format(time.RFC3339), false
 	next, stop := iter.Pull(func(emit func(*kestrelv1.BackupFrame) bool) {
 		m.emit = emit
 		err = m.write(f)
@@ -89,6 +104,7 @@ func (m *merger) apply(batch *kestrelv1.FeedBatch, offset int64) {
 		p = &patch{home: &kestrelv1.BackupHome{Name: batch.Home}, records: map[string]*patched{}}
 		m.patches[batch.Home] = p
 	}
+	p.home.Region = cmp.Or(batch.Region, p.home.Region)
 	records, inSnapshot := p.records, batch.Kind == kestrelv1.FeedBatch_SNAPSHOT || batch.Kind == kestrelv1.FeedBatch_SYNCED
 	if inSnapshot {
 		if p.snapshot == nil {
@@ -97,37 +113,56 @@ func (m *merger) apply(batch *kestrelv1.FeedBatch, offset int64) {
 		records = p.snapshot
 	}
 	for _, change := range batch.Changes {
-		// The feed began before the backup, which has its first changes already.
-		if !inSnapshot && !p.replaces && change.Revision <= p.home.Revision {
+		if !inSnapshot && p.hasAlready(change) {
 			continue
 		}
 		key := change.Record.GetKey()
 		records[key] = cmp.Or(records[key], &patched{})
-		records[key].apply(change, offset, inSnapshot)
+		labelled := records[key].apply(change, offset, inSnapshot)
+		if labelled && (change.Heritage == nil || !m.summary.LotsByHolder) {
+			p.forgetHolders(change.Record.GetBundle())
+		}
 		p.home.Revision = max(p.home.Revision, change.Revision)
+		p.home.Edition++
 		m.summary.Fence = max(m.summary.Fence, change.Record.GetFence())
 	}
 	if batch.Kind == kestrelv1.FeedBatch_SYNCED {
 		p.records, p.snapshot, p.replaces = p.snapshot, nil, true
 		p.home.Lost = false
+		p.home.Edition++
 	}
 }
 
-func (r *patched) apply(change *kestrelv1.Change, offset int64, inSnapshot bool) {
+// hasAlready finds the changes from before the backup, since the feed began first. A relabelling follows its revision's event.
+func (p *patch) hasAlready(change *kestrelv1.Change) bool {
+	if p.replaces || change.Relabelled && change.Revision == p.home.Revision {
+		return false
+	}
+	return change.Revision <= p.home.Revision
+}
+
+func (p *patch) forgetHolders(bundle string) {
+	if p.holderless == nil {
+		p.holderless = map[string]bool{}
+	}
+	p.holderless[bundle] = true
+}
+
+func (r *patched) apply(change *kestrelv1.Change, offset int64, inSnapshot bool) (labelled bool) {
 	record := change.Record
 	listed := inSnapshot && *r == patched{}
 	if change.Kind == kestrelv1.Change_DELETE {
 		*r = patched{deleted: true, fresh: true}
-		return
+		return false
 	}
 	r.version, r.fence, r.deleted = record.GetVersion(), record.GetFence(), false
 	if change.Kind == kestrelv1.Change_PUT {
 		r.batchAt = offset
 	}
-	if change.Kind == kestrelv1.Change_OWNER || listed {
-		r.labels = &kestrelv1.Record{Bundle: record.GetBundle(), Pool: record.GetPool()}
-		r.holder = cmp.Or(record.GetOwner(), r.holder)
+	if labelled = change.Kind == kestrelv1.Change_OWNER || listed; labelled {
+		r.labels = &kestrelv1.BackupRecord{Bundle: record.GetBundle(), Pool: record.GetPool(), Origin: change.Heritage.GetOrigin(), Lot: change.Heritage.GetLot()}
 	}
+	return labelled
 }
 
 var errUnwanted = errors.New("the merged backup is no longer wanted")
@@ -190,6 +225,9 @@ func (m *merger) add(record *kestrelv1.BackupRecord) (err error) {
 			return err
 		}
 	}
+	if m.patch.holderless[record.Bundle] {
+		record.Lot = 0
+	}
 	if err := m.makeSpace(record.SizeVT()); err != nil {
 		return err
 	}
@@ -204,12 +242,8 @@ func (m *merger) changed(old *kestrelv1.BackupRecord, change *patched) (*kestrel
 	if !change.fresh {
 		record.Value, record.Bundle, record.Pool, record.Origin, record.Lot = old.Value, old.Bundle, old.Pool, old.Origin, old.Lot
 	}
-	if change.labels != nil {
-		// A feed does not say to whom a record would fail back.
-		record.Bundle, record.Pool, record.Origin = change.labels.Bundle, change.labels.Pool, ""
-	}
-	if change.holder != "" && record.Bundle != "" {
-		record.Lot = xxhash.Sum64String(change.holder)
+	if l := change.labels; l != nil {
+		record.Bundle, record.Pool, record.Origin, record.Lot = l.Bundle, l.Pool, l.Origin, l.Lot
 	}
 	if change.batchAt == 0 {
 		return record, nil

@@ -12,11 +12,12 @@ import (
 // A block is events as a site keeps them. It is encoded by hand, since a generated encoder would need two
 // messages made for each write at each replica. Numbers are varints, and text comes after its length.
 //
-//	event: kind and flags | version | fence | key | owner | value | if labelled: bundle | pool
+//	event: kind and flags | version | fence | key | owner | value | if labelled: bundle | pool | with a heritage: origin | holder
 const (
 	kindMask     = 0x0f
 	joinedFlag   = 0x10
 	labelledFlag = 0x20
+	heritageFlag = 0x40
 	// A block ends with the first batch that takes it past this size.
 	blockBytes = 128 << 10
 )
@@ -48,8 +49,11 @@ func (e *event) appendTo(data []byte) []byte {
 	if e.joined {
 		flags |= joinedFlag
 	}
-	if e.labels != nil {
+	if e.bundle != "" || e.pool != "" {
 		flags |= labelledFlag
+	}
+	if e.heritage != nil {
+		flags |= heritageFlag
 	}
 	data = append(data, flags)
 	data = binary.AppendUvarint(data, e.version)
@@ -57,9 +61,13 @@ func (e *event) appendTo(data []byte) []byte {
 	data = appendText(data, e.key)
 	data = appendText(data, e.owner)
 	data = appendText(data, e.value)
-	if e.labels != nil {
-		data = appendText(data, e.labels.bundle)
-		data = appendText(data, e.labels.pool)
+	if flags&labelledFlag != 0 {
+		data = appendText(data, e.bundle)
+		data = appendText(data, e.pool)
+	}
+	if e.heritage != nil {
+		data = appendText(data, e.heritage.origin)
+		data = binary.AppendUvarint(data, uint64(e.heritage.holder))
 	}
 	return data
 }
@@ -81,7 +89,10 @@ func ReadBlock(block replica.ChangeBlock, query *wire.WatchQuery, maxBytes int) 
 		e.owner = string(in.text())
 		e.value = in.text()
 		if flags&labelledFlag != 0 {
-			e.labels = &labels{bundle: string(in.text()), pool: string(in.text())}
+			e.bundle, e.pool = string(in.text()), string(in.text())
+		}
+		if flags&heritageFlag != 0 {
+			e.heritage = &heritage{origin: string(in.text()), holder: SessionID(in.number())}
 		}
 		events.push(e)
 	}

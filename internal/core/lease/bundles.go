@@ -26,6 +26,7 @@ func (r *record) lotName() lotName {
 }
 
 func (s *State) setBundle(r *record, bundle string) {
+	s.touchLabels(r)
 	bundles := r.home.bundles
 	if r.bundle != "" {
 		bundles[r.bundle] = slices.DeleteFunc(bundles[r.bundle], func(mate *record) bool { return mate == r })

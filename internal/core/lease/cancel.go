@@ -126,7 +126,7 @@ func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) 
 	for _, r := range leaving {
 		if lastOwner != 0 && r.owner.session == nil && !r.gathering {
 			// It rejoins the lot that the acquire took it from, with all that has waited for it.
-			r.lastOwner = lastOwner
+			s.reindex(r, func() { r.lastOwner = lastOwner })
 		}
 	}
 	return result

@@ -25,7 +25,7 @@ type chronicle struct {
 	passages []*passage
 	events   int
 	// latest spares the grants of one deal an allocation each.
-	latest *labels
+	latest *heritage
 }
 
 // passage is events of one home that follow each other. It changes only while the home refers to it.
@@ -37,15 +37,8 @@ type passage struct {
 
 func (p *passage) last() uint64 { return p.after + uint64(p.events.len()) }
 
-// add completes and keeps the event that comes after its home's present revision.
-func (c *chronicle) add(r *record, e *event) {
-	if e.kind == wire.Event_OWNER {
-		if c.latest == nil || c.latest.bundle != r.bundle || c.latest.pool != r.pool {
-			c.latest = &labels{r.bundle, r.pool}
-		}
-		e.labels = c.latest
-	}
-	h := r.home
+// add keeps the event that comes after a home's present revision.
+func (c *chronicle) add(h *home, e *event) {
 	if h.passage == nil || h.passage.last() != h.Revision {
 		h.passage = &passage{home: h.Name, after: h.Revision}
 		c.passages = append(c.passages, h.passage)

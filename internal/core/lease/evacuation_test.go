@@ -146,7 +146,7 @@ func TestAFeedHearsThatARecordHasLeftItsRetiredPool(t *testing.T) {
 	before := h.events.len()
 	c.all(retirePool(false), retirePool(false))
 	require.Equal(t, before+1, h.events.len())
-	require.Equal(t, event{kind: wire.Event_OWNER, key: "h/1", fence: c.records["h/1"].fence, labels: &labels{}}, *h.events.at(before))
+	require.Equal(t, event{kind: wire.Event_OWNER, key: "h/1", fence: c.records["h/1"].fence, heritage: &heritage{}}, *h.events.at(before))
 }
 
 func TestALargePoolIsRetiredInStepsThatWaitForAMovingHome(t *testing.T) {

@@ -22,16 +22,15 @@ const (
 type event struct {
 	kind wire.Event_Kind
 	// joined says that the home's event before this one is of the same write, batch or creation.
-	joined     bool
-	key, owner string
-	value      []byte
-	version    uint64
-	fence      Fence
-	// labels is set in a followed home's changes of owner.
-	labels *labels
+	joined       bool
+	key, owner   string
+	value        []byte
+	version      uint64
+	fence        Fence
+	bundle, pool string
+	// heritage is set in a followed home's changes of owner.
+	heritage *heritage
 }
-
-type labels struct{ bundle, pool string }
 
 func (e event) size() int { return len(e.value) + eventOverheadBytes }
 
@@ -61,10 +60,12 @@ func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
 	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence}
 	e.joined, log.begun = log.begun, log.inBatch
-	if h.Followed {
-		s.chronicle.add(r, &e)
+	if s.label(&e, r); h.Followed {
+		s.chronicle.add(h, &e)
 	}
-	h.Revision++
+	if h.Revision++; kind == wire.Event_OWNER {
+		s.noteOwnerEvent(r)
+	}
 	h.events.push(e)
 	log.bytes += e.size()
 	if last := log.order.len() - 1; last >= 0 && log.order.at(last).home == h && log.order.at(last).volume == log.volume {
@@ -129,13 +130,16 @@ func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool)
 	}
 	// This replica may be behind the one that the watcher last read.
 	if query.After >= h.Revision {
-		return &wire.Answer{Position: query.After}, false
+		answer := &wire.Answer{Position: query.After}
+		s.addRelabellings(h, query, answer, maxBytes)
+		return answer, len(answer.Events) > 0 || answer.More
 	}
 	before := h.Revision - uint64(h.events.len())
 	if query.After < before && h.droppedUnder(query.Prefix, before-query.After) {
 		return &wire.Answer{Code: wire.Code_COMPACTED, Position: before}, true
 	}
 	answer := eventPage(&h.events, before, query, maxBytes)
+	s.addRelabellings(h, query, answer, maxBytes)
 	s.effort += int(answer.Position-query.After) * scannedEffort
 	// A watcher of a quiet prefix in a busy home is moved on before its place is forgotten.
 	return answer, len(answer.Events) > 0 || answer.More || answer.Position-query.After >= uint64(min(maxPassedOver, h.events.len()/4))
@@ -170,16 +174,19 @@ func nextBatch(events *fifo[event], start int, query *wire.WatchQuery) (end, byt
 			break
 		}
 		if strings.HasPrefix(e.key, query.Prefix) {
-			bytes += e.size() + len(e.key) + len(e.owner)
+			bytes += e.size() + len(e.key) + len(e.owner) + len(e.bundle) + len(e.pool)
+			if e.heritage != nil {
+				bytes += len(e.heritage.origin)
+			}
 		}
 	}
 	return end, bytes
 }
 
-func (e *event) record(labelled bool) *wire.Record {
-	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence)}
-	if labelled && e.labels != nil {
-		record.Bundle, record.Pool = e.labels.bundle, e.labels.pool
+func (e *event) record(whole bool) *wire.Record {
+	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence), Bundle: e.bundle, Pool: e.pool}
+	if whole && e.heritage != nil {
+		record.Heritage = e.heritage.describe()
 	}
 	return record
 }

@@ -23,7 +23,7 @@ func TestEachEventIsOneChange(t *testing.T) {
 				case e.kind == wire.Event_PUT && !exists:
 					// A creation is its value, and then its grant.
 					seen++
-					require.Equal(t, event{kind: wire.Event_OWNER, joined: true, key: e.key, owner: e.owner, version: 1, fence: e.fence}, *h.events.at(seen))
+					require.Equal(t, event{kind: wire.Event_OWNER, joined: true, key: e.key, owner: e.owner, version: 1, fence: e.fence, bundle: e.bundle, pool: e.pool}, *h.events.at(seen))
 					require.NotEmpty(t, e.owner)
 				case e.kind == wire.Event_OWNER && e.owner != "":
 					require.Greater(t, e.fence, before.fence, "%s is granted", e.key)

@@ -117,4 +117,6 @@ const (
 	offDutyWaitersAlwaysLast
 	// Identities share a cell's memory of cancels fairly.
 	sharedCancels
+	// A followed home's events have their records' heritage, and it marks the changes of labels that come with no event.
+	toldLabels
 )

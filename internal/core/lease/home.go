@@ -21,6 +21,8 @@ type home struct {
 	passage *passage
 	// dropped holds the keys of the last few events before those.
 	dropped fifo[string]
+	// relabelled, if set, holds the records that are marked so, in the order of their marks.
+	relabelled *recordTree
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }

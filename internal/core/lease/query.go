@@ -135,7 +135,7 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 		if h == nil {
 			return s.wrongCell(name)
 		}
-		answer.Position, answer.Followed = h.Revision, h.Followed
+		answer.Position, answer.Followed, answer.Relabelled = h.Revision, h.Followed, s.saved.Fence
 	} else {
 		for _, other := range slices.Sorted(maps.Keys(s.homes)) {
 			if s.homes[other].serving() && strings.HasPrefix(other, name) {
@@ -160,6 +160,9 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 				return false
 			}
 			described := s.describe(r, false)
+			if query.GetForFeed() {
+				r.completeForFeed(described)
+			}
 			if query.GetValues() {
 				described.Value = values.read(r, min(cmp.Or(maxBytes, pageBytes), pageBytes)-p.bytes)
 			}

@@ -49,6 +49,8 @@ type record struct {
 	unanswered uint64
 	// episode is the one in which the record left its last owner, until it has found its place.
 	episode *episode
+	// relabelling marks a change of the labels that no event has told of. It is never changed in place.
+	relabelling *wire.Relabelling
 
 	quiet, repeated, inherited, recalled, orphan bool
 	// gathering says that the record has been released, and waits for the rest of its bundle.
@@ -123,6 +125,7 @@ func (s *State) remove(r *record) {
 	s.setBundle(r, "")
 	delete(s.records, r.key)
 	r.removed = true
+	r.setRelabelling(nil)
 	r.noteRemoved()
 	s.ordered.Delete(r)
 	r.home.Records--
@@ -159,6 +162,7 @@ func (s *State) setValue(r *record, value []byte) {
 
 // reindex makes a change to who holds or awaits a record, and keeps every index in step.
 func (s *State) reindex(r *record, change func()) {
+	s.touchLabels(r)
 	s.unlink(r)
 	change()
 	s.link(r)

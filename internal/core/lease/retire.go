@@ -32,7 +32,7 @@ func (s *State) retirePool(order *wire.RetirePool) *wire.Result {
 	})
 	for _, r := range freed {
 		s.leaveUnowned(r, false)
-		// A feed tells of a pool only with a change of owner.
+		// Watchers hear of this too, unlike of other changes of the labels alone.
 		s.emit(wire.Event_OWNER, r, nil)
 	}
 	s.effort += len(freed) * dealtRecordEffort

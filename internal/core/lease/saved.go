@@ -132,7 +132,7 @@ func (r *record) save() *wire.SavedRecord {
 		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
-		Addressed: r.addressed, FormerPool: r.formerPool, Unheard: r.unheard,
+		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -177,6 +177,9 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	}
 	if saved.FormerPool != nil {
 		r.formerPool = new(strings.Clone(*saved.FormerPool))
+	}
+	if saved.Relabelling != nil {
+		r.setRelabelling(detached(saved.Relabelling))
 	}
 	s.setBundle(r, saved.Bundle)
 }

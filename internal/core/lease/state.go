@@ -80,6 +80,8 @@ type State struct {
 	chronicle *chronicle
 	unsaved   unsaved
 	preloaded preloaded
+	// touchedRecords is empty between operations.
+	touchedRecords touchedRecords
 	// inheritances is for TakeInherited.
 	inheritances int
 	spare        spare
@@ -111,6 +113,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	}
 	for _, operation := range command.Operations {
 		result := s.execute(operation)
+		s.tellLabels()
 		if wantAnswer {
 			answer = appendResult(answer, s.complete(operation, result))
 		}
@@ -128,6 +131,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 		s.applyRecall(recall)
 	}
 	s.checkHeirs(command.CheckHeirsOf, command.LastHeirs)
+	s.tellLabels()
 	return answer
 }
 

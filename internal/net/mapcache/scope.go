@@ -136,6 +136,11 @@ func (c *Client) readDirectories(ctx context.Context, patience time.Duration, id
 	return reads.Wait()
 }
 
+// AskCells gives the route table every home that had a cell when the call began, without waiting for any directory.
+func (c *Client) AskCells(ctx context.Context) error {
+	return c.askCells(ctx, route.ErrNoRoot)
+}
+
 // askCells learns each cell's homes and its voters' maps, and goes on with the cells that those add.
 func (c *Client) askCells(ctx context.Context, why error) error {
 	defer c.Route()

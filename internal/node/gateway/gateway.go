@@ -74,8 +74,8 @@ type Config struct {
 	Codec *reads.Codec
 	// Incarnation, if set, tells the cluster from any that it replaces. It never changes once it is known.
 	Incarnation func() (mark uint32, known bool)
-	// RootHomes, if set, returns the homes of the root's map, to which a new one is appended.
-	RootHomes func() []*wire.HomeEntry
+	// Maps, if set, tells feeds of new homes.
+	Maps reads.Maps
 	// ReadBytes and WatchBytes, if set, replace those shares of the node's memory.
 	ReadBytes, WatchBytes int64
 }

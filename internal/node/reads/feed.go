@@ -18,16 +18,14 @@ import (
 	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/limits"
-	"example.com/kestrel/internal/shared/sleep"
 )
 
 // A feed keeps nothing for its consumer: it reads the next page once the last one has left. Each home first catches up by
 // itself (feed_home.go). It then joins the others of its cell, for all of which one query asks (feed_cell.go).
+// Its status rests on proofs that each home has been sent to its end (feed_lag.go), and that no home is missing (feed_listing.go).
 const (
 	// statusPeriod is how often a feed says how it stands, and looks for new homes.
-	statusPeriod = time.Second
-	// namedUnreachable bounds the homes that a status names.
-	namedUnreachable = 100
+	statusPeriod = 500 * time.Millisecond
 	// fedHomeBytes is about what a home costs a feed while it catches up.
 	fedHomeBytes = 4 << 10
 )
@@ -43,15 +41,15 @@ type feed struct {
 	mark       uint32
 	end        context.CancelCauseFunc
 	running    sync.WaitGroup
-	// caughtUp hears when no home is behind any more.
-	caughtUp sleep.Signal
+	began      time.Time
+	forBackup  bool
+	lags       *lags
+	listing    listing
 	// homes, and how many of the root's have been looked at, belong to the call's goroutine.
 	homes     map[string]bool
 	rootHomes int
 
 	mu sync.Mutex
-	// behind has the homes that are catching up, each with the error of its last try.
-	behind map[string]error
 	// joining has, for each cell that is being asked, the homes that its next query adds.
 	joining map[group.ID][]*fedHome
 }
@@ -74,7 +72,7 @@ func (s *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership
 	who := newCaller(ctx)
 	f := &feed{
 		server: s, who: who, reader: s.readerOf(ctx, who), stream: &sharedStream{ServerStream: stream}, id: rand.Text(), end: end,
-		caughtUp: sleep.NewSignal(), homes: map[string]bool{}, behind: map[string]error{}, joining: map[group.ID][]*fedHome{},
+		began: time.Now(), forBackup: request.ForBackup, lags: newLags(), homes: map[string]bool{}, joining: map[group.ID][]*fedHome{},
 	}
 	defer context.AfterFunc(s.config.Leaving, func() {
 		end(failure.New(kestrelv1.Failure_REFUSED, "this node is stopping; resume the feed on another"))
@@ -94,22 +92,40 @@ func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) error {
 		return failure.New(kestrelv1.Failure_REFUSED, "this client has as many feeds as its share of the node's memory allows")
 	}
 	defer place.Release()
+	if f.takesNewHomes() {
+		f.keepListing(ctx)
+	}
+	var fromNow []string
+	if request.FromNow {
+		fromNow = slices.Sorted(maps.Keys(f.homes))
+	}
 	f.start(ctx, homes)
-	for tick := time.Tick(statusPeriod); ; {
-		if err := f.report(); err != nil {
+	for tick := time.Tick(statusPeriod); ; fromNow = nil {
+		listedAt, err := f.startNewHomes(ctx)
+		if err != nil {
+			return err
+		}
+		if err := f.report(listedAt, fromNow); err != nil {
 			return err
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-f.caughtUp:
+		case <-f.lags.caughtUp:
 		case <-tick:
 		}
-		if homes, err = f.admit(f.newRootHomes(), &kestrelv1.FeedRequest{}); err != nil {
-			return err
-		}
-		f.start(ctx, homes)
 	}
+}
+
+// startNewHomes returns a time at which no home existed that the feed now lacks.
+func (f *feed) startNewHomes(ctx context.Context) (listedAt time.Time, _ error) {
+	if !f.takesNewHomes() {
+		return time.Now(), nil
+	}
+	_, listedAt = f.listing.times()
+	homes, err := f.admit(f.knownHomes(), &kestrelv1.FeedRequest{})
+	f.start(ctx, homes)
+	return listedAt, err
 }
 
 // open checks a request, and returns the homes that it covers now.
@@ -142,14 +158,11 @@ func (f *feed) open(ctx context.Context, request *kestrelv1.FeedRequest) (_ []*f
 // existing lists the homes that the prefix names. One that it names outright fails the feed if it is unknown.
 func (f *feed) existing(ctx context.Context, first string) (homes []string, _ error) {
 	if first == "" {
-		table := f.server.config.Caller.Table()
-		if err := table.Resolver().ResolveHomes(ctx, ""); err != nil {
+		if err := f.server.config.Caller.Table().Resolver().ResolveHomes(ctx, ""); err != nil {
 			return nil, err
 		}
-		for _, some := range table.Homes(f.covers) {
-			homes = append(homes, some...)
-		}
-		return append(homes, f.newRootHomes()...), nil
+		f.listing.note(f.began, true)
+		return f.knownHomes(), nil
 	}
 	if strings.Contains(f.prefix, "/") {
 		return []string{first}, nil
@@ -165,23 +178,17 @@ func (f *feed) covers(home string) bool {
 	return opened
 }
 
-func (f *feed) newRootHomes() (names []string) {
-	if f.server.config.RootHomes == nil || !strings.HasPrefix(f.prefix, limits.AnyHome) {
-		return nil
-	}
-	for all := f.server.config.RootHomes(); f.rootHomes < len(all); f.rootHomes++ {
-		names = append(names, all[f.rootHomes].Name)
-	}
-	return names
-}
-
 // admit returns those of some homes that are new to the feed, each at the position that a request gives it.
 func (f *feed) admit(names []string, request *kestrelv1.FeedRequest) (homes []*fedHome, _ error) {
+	fromNow := map[string]bool{}
+	for _, name := range request.FromNowHomes {
+		fromNow[name] = true
+	}
 	for _, name := range names {
 		if f.homes[name] {
 			continue
 		}
-		h, err := f.newHome(name, request.Cursor[name], request.FromNow)
+		h, err := f.newHome(name, request.Cursor[name], request.FromNow || fromNow[name])
 		if err != nil {
 			return nil, err
 		}
@@ -194,33 +201,17 @@ func (f *feed) admit(names []string, request *kestrelv1.FeedRequest) (homes []*f
 // start has homes catch up by themselves.
 func (f *feed) start(ctx context.Context, homes []*fedHome) {
 	for _, h := range homes {
-		f.setBehind(h, nil)
+		f.lags.place(h.name, 0)
 		f.running.Go(func() { h.catchUp(ctx) })
 	}
 }
 
-func (f *feed) setBehind(h *fedHome, err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.behind[h.name] = err
-}
-
 // report sends a status. It fails if the node can read none of the homes, since another node may.
-func (f *feed) report() error {
-	status := &kestrelv1.FeedBatch{Kind: kestrelv1.FeedBatch_STATUS}
-	var obstacle error
-	f.mu.Lock()
-	status.Behind = uint32(len(f.behind))
-	for home, err := range f.behind {
-		if err != nil {
-			status.Unreachable, obstacle = append(status.Unreachable, home), err
-		}
-	}
-	f.mu.Unlock()
-	stuck := obstacle != nil && len(status.Unreachable) == len(f.homes)
-	slices.Sort(status.Unreachable)
-	status.Unreachable = status.Unreachable[:min(len(status.Unreachable), namedUnreachable)]
-	if err := f.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{status}}); err != nil || !stuck {
+func (f *feed) report(listedAt time.Time, fromNow []string) error {
+	now := time.Now()
+	status, obstacle := f.lags.status(now, listedAt)
+	status.MadeMs, status.FromNowHomes = uint64(now.Sub(f.began).Milliseconds()+1), fromNow
+	if err := f.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{status}}); err != nil || obstacle == nil {
 		return err
 	}
 	return failure.New(kestrelv1.Failure_REFUSED, "this node can read none of the feed's homes: %v", obstacle)
@@ -233,13 +224,16 @@ func (f *feed) read(kind, home string) *read {
 	return r
 }
 
-// send returns once the batches have left the node, and gives their memory back.
-func (f *feed) send(r *read, claim *budget.Claim, batches []*kestrelv1.FeedBatch) {
+// send returns once the batches of some homes have left the node, and gives their memory back.
+func (f *feed) send(r *read, claim *budget.Claim, batches []*kestrelv1.FeedBatch, homes ...*fedHome) {
 	defer claim.Release()
-	if len(batches) == 0 {
-		return
+	if len(batches) > 0 {
+		if err := r.send(f.stream, &kestrelv1.FeedResponse{Batches: batches}, claim); err != nil {
+			f.end(err)
+			return
+		}
 	}
-	if err := r.send(f.stream, &kestrelv1.FeedResponse{Batches: batches}, claim); err != nil {
-		f.end(err)
+	for _, h := range homes {
+		f.lags.noteSent(h.name, h.at.Revision)
 	}
 }

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,8 +14,12 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// feedPeriod is how often a feed that keeps up asks each cell. A query for each write would cost about as much as the write.
-const feedPeriod = 200 * time.Millisecond
+const (
+	// feedPeriod is how often a feed that keeps up asks each cell. A query for each write would cost about as much as the write.
+	feedPeriod = 200 * time.Millisecond
+	// noKey follows a home's name in a prefix that no key has, so that an answer has only the home's revision.
+	noKey = "/\x00"
+)
 
 // join adds a home that has caught up to its cell's query.
 func (f *feed) join(ctx context.Context, cell group.ID, h *fedHome) {
@@ -25,10 +30,7 @@ func (f *feed) join(ctx context.Context, cell group.ID, h *fedHome) {
 	if !asking {
 		f.running.Go(func() { f.keepUp(ctx, cell) })
 	}
-	delete(f.behind, h.name)
-	if len(f.behind) == 0 {
-		f.caughtUp.Notify()
-	}
+	f.lags.place(h.name, cell)
 }
 
 // withJoining adds the homes that have joined a cell's query. If there are none at all, that query is over.
@@ -44,11 +46,36 @@ func (f *feed) withJoining(cell group.ID, homes []*fedHome) []*fedHome {
 }
 
 func (f *feed) keepUp(ctx context.Context, cell group.ID) {
+	probing, stop := context.WithCancel(ctx)
+	defer stop()
+	f.repeat(probing, func(ctx context.Context, began time.Time) { f.probe(ctx, cell, began) })
 	for homes := f.withJoining(cell, nil); len(homes) > 0 && ctx.Err() == nil; homes = f.withJoining(cell, homes) {
 		next := time.Now().Add(feedPeriod)
 		var more bool
 		if homes, more = f.poll(ctx, cell, homes); !more {
 			sleep.For(ctx, time.Until(next))
+		}
+	}
+}
+
+// probe finds out how far a cell's homes have got. A poll cannot, since the replica that it asks may be behind or cut off.
+func (f *feed) probe(ctx context.Context, cell group.ID, began time.Time) {
+	var homes []string
+	all := &wire.FeedQuery{}
+	for home, sent := range f.lags.sentIn(cell) {
+		homes = append(homes, home)
+		all.Homes = append(all.Homes, &wire.WatchQuery{Prefix: home + noKey, After: sent})
+	}
+	answer, err := f.server.config.Caller.QueryCell(ctx, cell, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Feed{Feed: all}}})
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return
+	}
+	for _, home := range homes {
+		f.lags.noteTry(home, err)
+	}
+	for i, part := range answer.GetParts() {
+		if part.Code == wire.Code_OK && !part.More {
+			f.lags.noteHead(homes[i], head{part.Position, began})
 		}
 	}
 }
@@ -78,7 +105,7 @@ func (f *feed) poll(ctx context.Context, cell group.ID, homes []*fedHome) (left 
 		left = append(left, homes[i])
 	}
 	f.start(ctx, strays)
-	f.send(r, claim, batches)
+	f.send(r, claim, batches, left...)
 	return left, answer.More
 }
 

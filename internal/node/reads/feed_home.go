@@ -36,6 +36,8 @@ type fedHome struct {
 	at     *wire.FeedPosition
 	told   uint64
 	toldAt time.Time
+	// cell is where the home last caught up. A backup has been told the region of toldCell.
+	cell, toldCell group.ID
 }
 
 func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
@@ -53,7 +55,7 @@ func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
 		return nil, failure.Invalid("the cursor's position for home %q is damaged, or is of another home or prefix", name)
 	}
 	if h.at.Incarnation != f.mark {
-		return nil, failure.New(kestrelv1.Failure_COMPACTED, "the cursor is of another cluster, or of one that this one has replaced")
+		return nil, failure.New(kestrelv1.Failure_COMPACTED, "the cursor of home %q is of another cluster, or of one that this one has replaced", name)
 	}
 	h.told = h.at.Revision
 	return h, nil
@@ -69,8 +71,20 @@ func (h *fedHome) position() string {
 // batch makes one that takes the consumer to the home's position.
 func (h *fedHome) batch(kind kestrelv1.FeedBatch_Kind, changes []*kestrelv1.Change) *kestrelv1.FeedBatch {
 	h.told = h.at.Revision
-	return &kestrelv1.FeedBatch{Kind: kind, Home: h.name, Position: h.position(), Changes: changes}
+	return &kestrelv1.FeedBatch{Kind: kind, Home: h.name, Position: h.position(), Changes: changes, Region: h.takeRegion()}
 }
+
+// takeRegion returns the home's region if a backup has yet to be told of it.
+func (h *fedHome) takeRegion() (region string) {
+	if h.owesRegion() {
+		if region = h.feed.regionOf(h.cell); region != "" {
+			h.toldCell = h.cell
+		}
+	}
+	return region
+}
+
+func (h *fedHome) owesRegion() bool { return h.feed.forBackup && h.cell != h.toldCell }
 
 // catchUp sends the home's snapshot and past, and then passes the home to its cell's query. A cell that is down holds up only its own homes.
 func (h *fedHome) catchUp(ctx context.Context) {
@@ -84,7 +98,7 @@ func (h *fedHome) catchUp(ctx context.Context) {
 			h.feed.end(err)
 			return
 		}
-		h.feed.setBehind(h, err)
+		h.feed.lags.noteTry(h.name, err)
 		if !sleep.For(ctx, feedRetry) {
 			return
 		}
@@ -92,6 +106,7 @@ func (h *fedHome) catchUp(ctx context.Context) {
 }
 
 func (h *fedHome) tryCatchUp(ctx context.Context) (group.ID, error) {
+	began := time.Now()
 	present, err := h.begin(ctx)
 	if err != nil {
 		return 0, err
@@ -101,8 +116,9 @@ func (h *fedHome) tryCatchUp(ctx context.Context) (group.ID, error) {
 		if err != nil {
 			return 0, err
 		}
-		h.feed.setBehind(h, nil)
+		h.feed.lags.noteTry(h.name, nil)
 		if !h.at.InSnapshot && !answer.More && h.at.Revision >= present {
+			h.feed.lags.noteHead(h.name, head{present, began})
 			return answer.cell, nil
 		}
 	}
@@ -119,6 +135,10 @@ func (h *fedHome) begin(ctx context.Context) (uint64, error) {
 	}
 	if reached := max(h.at.Revision, h.at.ListedAt); reached > now.Position {
 		return 0, failure.New(kestrelv1.Failure_COMPACTED, "home %q has reached only revision %d, and the cursor is at %d", h.name, now.Position, reached)
+	}
+	if h.at.InSnapshot && h.at.Settled == "" {
+		// The snapshot has yet to begin, and will show the earlier relabellings.
+		h.at.Relabelled = now.Relabelled
 	}
 	present, err := h.feed.server.follow(ctx, h.name, now)
 	if err != nil || !h.fromNow {
@@ -151,12 +171,19 @@ func (h *fedHome) step(ctx context.Context) (answer found, _ error) {
 	if answer.More {
 		h.least = leastPageBytes
 	}
-	h.feed.send(r, claim, take(answer.Answer))
+	if answer.cell != h.cell {
+		h.cell, h.toldAt = answer.cell, time.Time{}
+	}
+	h.feed.send(r, claim, take(answer.Answer), h)
 	return answer, nil
 }
 
 func (h *fedHome) query() *wire.WatchQuery {
-	return &wire.WatchQuery{Prefix: h.keys, After: h.at.Revision, Whole: true}
+	query := &wire.WatchQuery{Prefix: h.keys, After: h.at.Revision, Whole: true}
+	if !h.at.InSnapshot {
+		query.Relabelled = new(h.at.Relabelled)
+	}
+	return query
 }
 
 func (h *fedHome) askEvents(ctx context.Context, maxBytes int) (found, error) {
@@ -164,7 +191,7 @@ func (h *fedHome) askEvents(ctx context.Context, maxBytes int) (found, error) {
 }
 
 func (h *fedHome) askRecords(ctx context.Context, maxBytes int) (found, error) {
-	query := listQuery(&wire.ListQuery{Prefix: h.keys, After: h.at.Settled, Values: true})
+	query := listQuery(&wire.ListQuery{Prefix: h.keys, After: h.at.Settled, Values: true, ForFeed: true})
 	query.MaxBytes = uint32(maxBytes)
 	return h.feed.server.listHome(ctx, h.name, query, nil)
 }
@@ -172,7 +199,7 @@ func (h *fedHome) askRecords(ctx context.Context, maxBytes int) (found, error) {
 func (h *fedHome) takeRecords(answer *wire.Answer) []*kestrelv1.FeedBatch {
 	var changes []*kestrelv1.Change
 	for _, record := range answer.Records {
-		changes = append(changes, &kestrelv1.Change{Kind: kestrelv1.Change_PUT, Revision: answer.Position, Record: publicRecord(record)})
+		changes = append(changes, &kestrelv1.Change{Kind: kestrelv1.Change_PUT, Revision: answer.Position, Record: publicRecord(record), Heritage: h.feed.heritageOf(record)})
 	}
 	h.at.Listed, h.at.ListedAll, h.at.ListedAt = strings.Clone(answer.Next), !answer.More, answer.Position
 	if h.at.Settled == "" {
@@ -184,12 +211,12 @@ func (h *fedHome) takeRecords(answer *wire.Answer) []*kestrelv1.FeedBatch {
 func (h *fedHome) takeCorrections(answer *wire.Answer) []*kestrelv1.FeedBatch {
 	events := slices.DeleteFunc(answer.Events, func(e *wire.Event) bool { return e.Revision > h.at.ListedAt || e.Record.GetKey() > h.at.Settled })
 	h.at.Revision = min(answer.Position, h.at.ListedAt)
-	return h.snapshotPart(publicChanges(events))
+	return h.snapshotPart(h.feed.changesOf(events))
 }
 
 func (h *fedHome) snapshotPart(changes []*kestrelv1.Change) []*kestrelv1.FeedBatch {
 	if at := h.at; at.Revision >= at.ListedAt {
-		h.at = &wire.FeedPosition{Incarnation: at.Incarnation, Revision: at.Revision, InSnapshot: !at.ListedAll, Settled: at.Listed}
+		h.at = &wire.FeedPosition{Incarnation: at.Incarnation, Revision: at.Revision, InSnapshot: !at.ListedAll, Settled: at.Listed, Relabelled: at.Relabelled}
 	}
 	kind := kestrelv1.FeedBatch_SYNCED
 	if h.at.InSnapshot {
@@ -199,18 +226,38 @@ func (h *fedHome) snapshotPart(changes []*kestrelv1.Change) []*kestrelv1.FeedBat
 }
 
 func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatch) {
-	changes, start := publicChanges(answer.Events), 0
-	for end := 1; end <= len(changes); end++ {
-		if end == len(changes) || !answer.Events[end].Joined {
-			h.at.Revision = changes[end-1].Revision
-			batches = append(batches, h.batch(kestrelv1.FeedBatch_CHANGES, changes[start:end]))
-			start = end
+	changes, start := h.feed.changesOf(answer.Events), 0
+	for i, e := range answer.Events {
+		end := i + 1
+		if end < len(changes) && answer.Events[end].Joined {
+			continue
 		}
+		h.at.Revision = e.Revision
+		h.at.Relabelled = max(h.at.Relabelled, e.Relabelling.GetNumber())
+		if e.Relabelling == nil || e.Relabelling.Visible || h.feed.forBackup {
+			batches = append(batches, h.batch(kestrelv1.FeedBatch_CHANGES, changes[start:end]))
+		}
+		start = end
 	}
 	h.at.Revision = answer.Position
-	if h.told != h.at.Revision && time.Since(h.toldAt) >= progressPeriod {
+	if (h.told != h.at.Revision || h.owesRegion()) && time.Since(h.toldAt) >= progressPeriod {
 		h.toldAt = time.Now()
 		batches = append(batches, h.batch(kestrelv1.FeedBatch_PROGRESS, nil))
 	}
 	return batches
+}
+
+func (f *feed) changesOf(events []*wire.Event) []*kestrelv1.Change {
+	changes := publicChanges(events)
+	for i, e := range events {
+		changes[i].Relabelled, changes[i].Heritage = e.Relabelling != nil, f.heritageOf(e.Record)
+	}
+	return changes
+}
+
+func (f *feed) heritageOf(record *wire.Record) *kestrelv1.Heritage {
+	if !f.forBackup || record.GetHeritage() == nil {
+		return nil
+	}
+	return &kestrelv1.Heritage{Origin: record.Heritage.Origin, Lot: record.Heritage.Lot}
 }

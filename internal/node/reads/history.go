@@ -48,7 +48,7 @@ func (s *Server) events(ctx context.Context, home string, query *wire.WatchQuery
 				return found{page, answer.cell}, nil
 			}
 		}
-		next, err := s.findKeeper(ctx, answer.cell, query)
+		next, err := s.findKeeper(ctx, answer, query)
 		if err != nil {
 			s.keepers.latest.Delete(home)
 			return found{}, err

@@ -21,6 +21,8 @@ const (
 	keeperPatience = 5 * time.Second
 	// maxUnreadReplies is more than one round of a search can bring.
 	maxUnreadReplies = 256
+	// A restore or a recovery sets a home's revision further ahead than this, and so has ended the history before it.
+	revisionLeap = 1 << 34
 )
 
 // keeper is a site that votes in a cell, or once did, and so may have its past changes.
@@ -94,14 +96,14 @@ type keeperSearch struct {
 	awaited map[keeper]time.Time
 }
 
-// findKeeper returns the first site to say that it has a query's next change. It starts with a cell's voters, and those
-// that lack the change name the home's earlier cell, or their own former voters.
-func (s *Server) findKeeper(ctx context.Context, cell group.ID, query *wire.WatchQuery) (keeper, error) {
+// findKeeper returns the first site to say that it has a query's next change. It starts with the voters of the cell that has said
+// from where on it remembers. Those that lack the change name the home's earlier cell, or their own former voters.
+func (s *Server) findKeeper(ctx context.Context, remembered found, query *wire.WatchQuery) (keeper, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ask, replies := s.inquire(ctx, query, 1)
 	search := keeperSearch{s, ask, map[group.ID][]string{}, map[keeper]bool{}, map[keeper]time.Time{}}
-	search.addCell(ctx, cell)
+	search.addCell(ctx, remembered.cell)
 	for again := time.Tick(keeperPeriod); search.hopeful() || len(replies) > 0; {
 		select {
 		case <-ctx.Done():
@@ -117,10 +119,13 @@ func (s *Server) findKeeper(ctx context.Context, cell group.ID, query *wire.Watc
 			search.note(ctx, reply)
 		}
 	}
-	return keeper{}, search.verdict(query)
+	return keeper{}, search.verdict(query, remembered.Position-query.After >= revisionLeap)
 }
 
 func (s *keeperSearch) note(ctx context.Context, reply keeperReply) {
+	if s.lacking[reply.keeper] {
+		return
+	}
 	if reply.answer == nil {
 		s.awaited[reply.keeper] = time.Now()
 		return
@@ -133,7 +138,11 @@ func (s *keeperSearch) note(ctx context.Context, reply keeperReply) {
 
 func (s *keeperSearch) addCell(ctx context.Context, cell group.ID) {
 	table := s.server.config.Caller.Table()
-	if _, added := s.voters[cell]; added || cell == 0 || table.Retired(cell) {
+	if _, added := s.voters[cell]; added || cell == 0 {
+		return
+	}
+	if table.Retired(cell) {
+		s.add(cell, s.server.sitesOfRetired(cell))
 		return
 	}
 	if known, _ := table.Voters(cell); len(known) == 0 {
@@ -141,6 +150,20 @@ func (s *keeperSearch) addCell(ctx context.Context, cell group.ID) {
 	}
 	s.voters[cell], _ = table.Voters(cell)
 	s.add(cell, s.voters[cell])
+}
+
+// sitesOfRetired lists those that may have had a replica of a cell at its end.
+func (s *Server) sitesOfRetired(cell group.ID) []string {
+	sites, _ := s.config.Caller.Table().Voters(cell)
+	if s.config.Maps == nil {
+		return sites
+	}
+	for _, retired := range s.config.Maps.Atlas().Root().GetRetired() {
+		if group.ID(retired.Group) == cell {
+			sites = slices.Concat(sites, retired.Sites)
+		}
+	}
+	return sites
 }
 
 func (s *keeperSearch) add(cell group.ID, sites []string) {
@@ -162,24 +185,28 @@ func (s *keeperSearch) hopeful() bool {
 	return false
 }
 
-// verdict calls a reader too late only on the word of most voters. Otherwise the fault may well be this node's.
-func (s *keeperSearch) verdict(query *wire.WatchQuery) error {
-	for cell, voters := range s.voters {
-		silent := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return s.lacking[keeper{cell, site}] })
-		if 2*len(silent) >= len(voters) {
+// verdict calls a reader too late only if every site that may have the change has said no, or the home's revision has
+// leapt since. A reader that is told so drops its copy, so silence is never enough.
+func (s *keeperSearch) verdict(query *wire.WatchQuery, leapt bool) error {
+	late := failure.New(kestrelv1.Failure_COMPACTED, "%s: the changes after revision %d are no longer kept", query.Prefix, query.After)
+	if leapt {
+		return late
+	}
+	for _, voters := range s.voters {
+		if len(voters) == 0 {
 			return unreachablePast(query)
 		}
 	}
-	late := failure.New(kestrelv1.Failure_COMPACTED, "%s: the changes after revision %d are no longer kept", query.Prefix, query.After)
 	var silent []string
 	for k := range s.awaited {
 		silent = append(silent, k.site)
 	}
-	if len(silent) > 0 {
-		slices.Sort(silent)
-		late.Detail.Message += ", unless by these sites, which do not answer: " + strings.Join(slices.Compact(silent), " ")
+	if len(silent) == 0 {
+		return late
 	}
-	return late
+	slices.Sort(silent)
+	return failure.New(kestrelv1.Failure_REFUSED, "%s: the changes after revision %d may be kept only by these sites, which do not answer: %s",
+		query.Prefix, query.After, strings.Join(slices.Compact(silent), " "))
 }
 
 func unreachablePast(query *wire.WatchQuery) error {

@@ -14,7 +14,6 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
-	"example.com/kestrel/internal/wire"
 )
 
 // Config is what a Server needs from its node.
@@ -30,8 +29,8 @@ type Config struct {
 	Incarnation func(context.Context) (uint32, error)
 	// KnownCell returns the cell that a client has named, if this node knows it.
 	KnownCell func(ctx context.Context, public uint64) (cell group.ID, known bool)
-	// RootHomes, if set, returns the homes of the root's map, to which a new one is appended.
-	RootHomes func() []*wire.HomeEntry
+	// Maps, if set, tells feeds of new homes.
+	Maps Maps
 	// ReadBytes is the memory of gets and lists, and WatchBytes that of watches and feeds.
 	ReadBytes, WatchBytes int64
 }
