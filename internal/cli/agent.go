@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 
@@ -36,9 +37,9 @@ func agentCommand() *cobra.Command {
 		spoolOutput(c.command)
 		host := agent.Agent{Fixed: fixed, Disk: disk, Log: slog.New(slog.NewTextHandler(c.command.ErrOrStderr(), nil))}
 		if file != "" {
-			host.Custom = func() (client.HostReport, error) { return readValues(id, file) }
+			host.Custom = (&valuesFile{id: id, path: file}).read
 		}
-		if _, err := host.Measure(ctx); err != nil {
+		if _, err := host.Measure(ctx); err != nil && !errors.Is(err, errUnsettled) {
 			return usagef("%w", err)
 		}
 		return host.Run(ctx, c.Client, func() error {

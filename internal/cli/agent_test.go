@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,5 +25,45 @@ func TestAValuesFileThatSaysNothingSoundIsAnError(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		_, err := readValues("host", path)
 		require.Error(t, err, text)
+	}
+}
+
+func TestAFileWithNoValuesCountsUnlessItMayBeBeingWritten(t *testing.T) {
+	f := &valuesFile{id: "host", path: filepath.Join(t.TempDir(), "values.yaml")}
+	for _, step := range []struct {
+		text    string
+		renamed bool
+		age     time.Duration
+		want    error
+	}{
+		{"", false, 0, errUnsettled},
+		{"", false, time.Minute, nil},
+		{"gpus: 0", false, 0, nil},
+		{"", false, time.Minute, errUnsettled},
+		{"# probing", false, 0, errUnsettled},
+		{"# gpus: 0", false, time.Minute, nil},
+		{"\ufeff# gpus: 0\r\n\r\n", true, 0, nil},
+	} {
+		path := f.path + map[bool]string{true: ".new"}[step.renamed]
+		require.NoError(t, os.WriteFile(path, []byte(step.text), 0o600))
+		require.NoError(t, os.Rename(path, f.path))
+		require.NoError(t, os.Chtimes(f.path, time.Time{}, time.Now().Add(-step.age)))
+		for range 2 {
+			_, err := f.read()
+			require.ErrorIs(t, err, step.want, "%+v", step)
+		}
+	}
+}
+
+func TestTextStaysTextAndWhatIsAmbiguousIsRefused(t *testing.T) {
+	report, err := parseReport("host", []string{"zone=1b", "sim=89990000111222333442", "reserve_in=42", "net=5G", "spare=1B", "cache=2kb", "disk_total=90071992547409930"}, nil)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"zone": "1b", "sim": "89990000111222333442", "reserve_in": "42", "net": "5G"}, report.Labels)
+	require.Len(t, report.Attrs, 3)
+	for pair, want := range map[string]string{"cache=128Gi": "write 128GiB", "ram_capacity=128G": "not a number", "sim=8999000011122233344": "more digits"} {
+		_, err := parseReport("host", []string{pair}, nil)
+		require.ErrorContains(t, err, want)
+		_, err = parseReport("host", nil, []string{pair})
+		require.NoError(t, err)
 	}
 }

@@ -61,6 +61,9 @@ func certIssueCommand() *cobra.Command {
 			if err := id.Validate(); err != nil {
 				return usagef("%q: %w", args[0], err)
 			}
+			if err := errors.Join(checkPrefixes(id.Prefixes...), checkPrefixes(id.ReadPrefixes...)); err != nil {
+				return err
+			}
 			switch {
 			case lifetime <= 0:
 				return usagef("--lifetime must be positive")

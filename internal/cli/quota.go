@@ -26,6 +26,9 @@ func quotaCommand() *cobra.Command {
 	bytes := flags.String("bytes", "", "the greatest `size` of their keys and values in each home, such as 64MiB (default no limit)")
 	remove := flags.Bool("remove", false, "remove the prefix's quota")
 	return changeCommand(command, func(ctx context.Context, c change, args []string) error {
+		if err := checkPrefixes(args[0]); err != nil && !*remove {
+			return err
+		}
 		wanted := &kestrelv1.Quota{Prefix: args[0]}
 		if flags.Changed("records") {
 			wanted.Records = records

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/shared/quantity"
+	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/table"
 )
 
@@ -20,8 +22,8 @@ func reportCommand() *cobra.Command {
 		Use:   "report HOST [NAME=VALUE...]",
 		Short: "Send one report of a host to a site",
 		Long: "Send one report of a host to the site of --addr. A value that reads as a number, with or without\n" +
-			"a unit, is an attribute; any other is a label. The report is gone after five seconds: to keep a\n" +
-			"host searchable, run kestrel agent on it.",
+			"a unit, is an attribute; any other is a label, as are 1b and IDs of 20 digits or more. The report is gone\n" +
+			"after five seconds: to keep a host searchable, run kestrel agent on it.",
 		Example: "  kestrel report web-7 cpu=12 ram_free=8GiB arch=arm64 --label version=1.10",
 		Args: func(command *cobra.Command, args []string) error {
 			if forget {
@@ -75,7 +77,15 @@ func parseReport(id string, pairs, labels []string) (client.HostReport, error) {
 			return report, usagef("%q is given twice", name)
 		}
 		given[name] = true
-		if number, isNumber := quantity.Parse(text); isNumber && i < len(pairs) {
+		if i >= len(pairs) {
+			report.Labels[name] = text
+			continue
+		}
+		number, isNumber, err := parseValue(name, text)
+		if err != nil {
+			return report, usagef("%s: %w; for text, use --label, or quotes in a file", name, err)
+		}
+		if isNumber {
 			report.Attrs[name] = number.Value
 			switch number.Unit {
 			case quantity.Percent:
@@ -92,4 +102,19 @@ func parseReport(id string, pairs, labels []string) (client.HostReport, error) {
 		return report, usagef("%w", err)
 	}
 	return report, nil
+}
+
+// parseValue reads a value as what its name calls for, or else as what it looks like.
+func parseValue(name, text string) (_ quantity.Quantity, isNumber bool, _ error) {
+	if name == reservation.HomeLabel {
+		return quantity.Quantity{}, false, nil
+	}
+	if quantity.UnitOf(name) != quantity.Bytes && !strings.HasSuffix(name, reservation.CapacitySuffix) {
+		return quantity.ParseValue(text)
+	}
+	number, isNumber := quantity.Parse(text)
+	if !isNumber && strings.IndexAny(text, "0123456789") == 0 {
+		return number, false, fmt.Errorf("%q is not a number such as 32, 4GB or 128GiB", text)
+	}
+	return number, isNumber, nil
 }

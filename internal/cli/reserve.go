@@ -40,6 +40,9 @@ func reserveCommand() *cobra.Command {
 			if !ok || amount.Value < 1 || amount.Value > reservation.MaxAmount || amount.Value != math.Trunc(amount.Value) {
 				return usagef("%q is not a name and a whole amount from 1 up, such as cores=2 or ram=4GiB", pair)
 			}
+			if unit := quantity.UnitOf(name + reservation.CapacitySuffix); unit == quantity.Bytes && amount.Unit == quantity.Percent {
+				return usagef("%s is %s, but %s is %s", name, unit, text, amount.Unit)
+			}
 			if amounts[name] != 0 {
 				return usagef("%s is given twice", name)
 			}

@@ -26,6 +26,9 @@ var (
 	wrongType    = regexp.MustCompile(`cannot unmarshal !!(\w+)(.*) into (\S+)`)
 )
 
+// ErrEmpty says that a file has nothing but comments and blank lines.
+var ErrEmpty = errors.New("the file is empty")
+
 // Read returns the contents of a file of at most MaxBytes.
 func Read(path string) ([]byte, error) {
 	file, err := os.Open(path)
@@ -46,7 +49,7 @@ func Decode(data []byte, into any) error {
 	decoder.KnownFields(true)
 	err := decoder.Decode(into)
 	if errors.Is(err, io.EOF) {
-		return errors.New("the file is empty")
+		return ErrEmpty
 	}
 	if mistakes, ok := errors.AsType[*yaml.TypeError](err); ok {
 		return reword(mistakes.Errors)

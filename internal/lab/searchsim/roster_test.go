@@ -203,3 +203,23 @@ func TestACutOffSitesHostsAreAwaitedThoughAnotherSiteWasRetiredFirst(t *testing.
 		}
 	}
 }
+
+// This is a known issue. All that these nodes receive is as if the other side were dead: see journal/search-limits.md.
+func TestASideOfASplitStillLacksASiteThatWasAddedOnTheOther(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	added := s.Site("r0-s2")
+	split(1, append([]*Site{added}, s.Sites[6:]...))
+	for _, site := range s.Sites {
+		if site.Side == 0 {
+			s.step(site, func(now clock.Time) {
+				site.Node.SetTopology(s.Fleet.Edited(func(site *topology.Site) bool { return site.Name != added.Name }), now)
+			})
+		}
+	}
+	s.newRack("host", 5, added)
+	s.Run(30 * time.Second)
+	require.NotEmpty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)
+	answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Regions: []string{"r0"}})
+	require.Empty(t, answer.Rows)
+	require.Empty(t, answer.Missing)
+}

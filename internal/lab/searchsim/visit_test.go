@@ -71,3 +71,20 @@ func TestHostsThatNumberNoCallsAreStillAwaitedAfterABriefVisit(t *testing.T) {
 		require.NotEmpty(t, visit{}.gaps(t, seed), seed)
 	}
 }
+
+func TestAHostThatRestartsInAnotherRegionIsSoonStruckFromItsOldSite(t *testing.T) {
+	for seed := range uint64(10) {
+		s := New(Config{Seed: seed, Fleet: topologytest.Reference(2, 2)})
+		before := s.newRack("host", 1, s.Site("r0-s0"))
+		before.sender = 1
+		s.Run(10 * time.Second)
+		before.at = nil
+		s.Run(2*time.Minute + s.upTo(time.Minute))
+		after := s.newRack("host", 1, nil)
+		after.sender, after.at = 2, s.Site("r1-s0")
+		s.Run(5 * time.Second)
+		after.retire()
+		s.Run(10 * time.Second)
+		require.Empty(t, missing(s.await(t, "r1-s1", &kestrelv1.SearchRequest{})), seed)
+	}
+}

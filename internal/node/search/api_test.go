@@ -22,6 +22,7 @@ import (
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/process/budget"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/table"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
@@ -230,4 +231,21 @@ func TestASearchGoesByTheTopologyThatEndedTheNodesSolitude(t *testing.T) {
 	require.Eventually(t, whole, 30*time.Second, 50*time.Millisecond)
 	next.Store(topologytest.Reference(1, 2))
 	require.False(t, whole())
+}
+
+func TestADateThatSuggestsAFreezeEndsTheTrustInNearClocks(t *testing.T) {
+	s, ctx := start(t)
+	trusts := func(ahead time.Duration) bool {
+		q, _, err := s.search(ctx, &kestrelv1.SearchRequest{TrustNearClocks: true, DateUs: time.Now().Add(ahead).UnixMicro()})
+		require.NoError(t, err)
+		return s.layout.Load().TrustsNearClocks(q)
+	}
+	require.True(t, trusts(0))
+	require.False(t, trusts(time.Minute), "the caller's date has leapt")
+	_, err := await(ctx, s, s.upkeep, func(_ clock.Time, done func(bool)) {
+		s.standstill.lost, s.standstill.until = time.Second, clock.Forever
+		done(true)
+	})
+	require.NoError(t, err)
+	require.False(t, trusts(0), "the node's own has")
 }

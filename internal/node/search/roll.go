@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/wire/hostwire"
 	"example.com/kestrel/internal/wire/searchwire"
 )
@@ -87,6 +88,7 @@ func convertRoll(dir string, changes []*searchwire.RollChange, changesErr error)
 		strike := &hostwire.Listing{Host: farewell.Host, Sender: farewell.Order.GetSender(), Serial: farewell.Order.GetSerial(), Struck: true}
 		outbox.Others = append(outbox.Others, &hostwire.HostList{Home: farewell.Site, Listings: []*hostwire.Listing{strike}})
 	}
+	gossip.MarkRoll(outbox)
 	return outbox, errors.Join(err, changesErr)
 }
 

@@ -135,6 +135,7 @@ func (n *Node) Reread(home string) {
 func (n *Node) tendLists() {
 	v := &n.site.inventory
 	n.makeRound()
+	n.findStrangers()
 	for _, l := range v.lists() {
 		l.outdated = l.outdated || l.kept && l != v.own && len(l.pending) == 0 && n.hostsMoving()
 		switch {
@@ -179,6 +180,9 @@ func (n *Node) amendList(l *list) {
 			errand.Amend.Strike = append(errand.Amend.Strike, change)
 		case change.Struck:
 			errand.Amend.Remove = append(errand.Amend.Remove, change.Host)
+			if change.Host == rollMark {
+				errand.Amend.Strike = append(errand.Amend.Strike, change)
+			}
 		default:
 			errand.Amend.Enrol = append(errand.Amend.Enrol, change)
 		}
@@ -252,6 +256,7 @@ func (n *Node) onAmended(l *list, sent []*hostwire.Listing, revision uint64) {
 // onOwnList brings the site's hosts and its list into step.
 func (n *Node) onOwnList(answer *hostwire.HostList) {
 	s := &n.site
+	s.dropOldRoll(answer)
 	v, own, hosts := &s.inventory, s.inventory.own, s.awaited()
 	knowsAll := own.listed != nil && hosts[Nameless] == nil
 	own.revision, own.listed = answer.Revision, map[uint64]*hostwire.Listing{}

@@ -27,6 +27,10 @@ func (s *site) hear(h *host, report *Report, now clock.Time) {
 	}
 	// A host that has missed a report may have given it to another site, and been struck from the list.
 	back := report.Order.Sender != h.order.Sender || report.SerialElsewhere >= max(h.order.Serial, 1)
+	if report.Order.Sender != h.order.Sender {
+		former := s.absent[h.hash]
+		h.strange = former == nil || former.order.Sender != report.Order.Sender
+	}
 	if !report.Order.before(h.order) {
 		h.order = report.Order
 	}
@@ -160,3 +164,6 @@ func (n *Node) FirstRun() {
 	s.inventory.outbox.trustDisk()
 	s.inventory.own.listed, s.inventory.own.outdated = map[uint64]*hostwire.Listing{}, false
 }
+
+// founding reports whether the site's first node has only just started.
+func (n *Node) founding() bool { return n.site.firstRun && n.now.Sub(n.site.started) <= SilenceLimit }

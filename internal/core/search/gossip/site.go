@@ -58,7 +58,9 @@ type host struct {
 	change  uint64
 	// unsought says that it has not been looked for on other lists since, and roams that it may be on that of any site.
 	unsought, roams bool
-	sightings       []sighting
+	// strange says that its reporter is new to the site, and that not every cell has been asked about it since.
+	strange   bool
+	sightings []sighting
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
@@ -132,7 +134,12 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 		return ErrSiteFull
 	}
 	dated := epoch == n.epoch && born <= now
-	if len(reports) > 0 && dated && now.Sub(born) > handover.LiveLag {
+	// A reporter's dates are lower bounds. So one that is ahead shows that this machine has stood still, and holds older reports than it thinks.
+	ahead := epoch == n.epoch && born.Sub(now) > handover.Window-handover.Oldest
+	if len(reports) > 0 && ahead && now >= s.partialUntil {
+		s.nextBatch = now
+	}
+	if len(reports) > 0 && (ahead || dated && now.Sub(born) > handover.LiveLag) {
 		n.markPartial()
 	}
 	// A host whose reports cannot be dated may have been making them for any length of time.

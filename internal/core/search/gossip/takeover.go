@@ -36,6 +36,8 @@ type rounds struct {
 	missed int
 	wait   time.Duration
 	next   clock.Time
+	// strangersAt is the earliest time to look for the hosts of new reporters.
+	strangersAt clock.Time
 }
 
 func (n *Node) find(hashes []uint64, everywhere bool) {
@@ -60,6 +62,23 @@ func (n *Node) findFormerLists(newcomers []uint64) {
 		hosts[hash].unsought, everywhere = false, everywhere || hosts[hash].roams
 	}
 	n.find(newcomers, everywhere)
+}
+
+// findStrangers asks every cell about the hosts of new reporters. An agent that has restarted cannot say where it was before,
+// and that site may have missed it for so long that its next round is minutes away.
+func (n *Node) findStrangers() {
+	r := &n.site.inventory.rounds
+	if n.now < r.strangersAt || n.excess() > 0 {
+		return
+	}
+	var hashes []uint64
+	for _, h := range n.site.hosts {
+		if h.strange && h.expected() && !h.roams && !n.founding() {
+			hashes, r.strangersAt = append(hashes, h.hash), n.now.Add(firstRound)
+		}
+		h.strange = false
+	}
+	n.find(hashes, true)
 }
 
 // missed has, by home, the listings of the hosts that the site awaits and does not hear.

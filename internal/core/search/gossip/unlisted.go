@@ -129,8 +129,9 @@ func (n *Node) takeBack(unlisted []*hostwire.Listing) {
 		last, retired := s.retired[listing.Host]
 		// A retirement with a date was made to this run, and so after any word to an earlier one.
 		gone := retired && (order.before(last.order) || last.born != clock.Never)
-		removed := order.before(orderOf(s.inventory.own.pending[listing.Host]))
-		if hosts[listing.Host] == nil && !gone && !removed {
+		change := s.inventory.own.pending[listing.Host]
+		removed := order.before(orderOf(change))
+		if (hosts[listing.Host] == nil || change.GetRevision() == rolled) && !gone && !removed {
 			s.enrol(s.await(listing))
 		}
 	}

@@ -44,5 +44,5 @@ func (l *Layout) Panels() (panels []Panel, quorum int) {
 
 // TrustsNearClocks reports whether a query does without the panels, by its own choice or the topology's.
 func (l *Layout) TrustsNearClocks(q *query.Query) bool {
-	return q.Request.TrustNearClocks || l.Fleet.Search.TrustNearClocks
+	return (q.Request.TrustNearClocks || l.Fleet.Search.TrustNearClocks) && !q.DoubtsClocks
 }

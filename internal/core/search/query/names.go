@@ -25,11 +25,14 @@ func (q *Query) Check(schema Schema) error {
 	}
 	for _, term := range q.terms {
 		unit, grouped := schema.Unit(term.name)
+		if !grouped {
+			unit = quantity.UnitOf(term.name)
+		}
 		for _, v := range term.values {
 			switch {
 			case term.name == "site" && !schema.HasSite(v.text), term.name == "region" && !schema.HasRegion(v.text):
 				return v.fault("there is no %s %.140q", term.name, v.text)
-			case grouped && !v.isNumber:
+			case (grouped || unit == quantity.Bytes) && !v.isNumber:
 				return v.fault("%s is a number, and %q is not", term.name, v.text)
 			case unit != quantity.Plain && v.Unit != quantity.Plain && v.Unit != unit:
 				return v.fault("%s is %s, but %s is %s", term.name, unit, v.text, v.Unit)

@@ -28,12 +28,14 @@ const (
 	MaxLimit = 1_000_000
 )
 
-// Query is a compiled request. It is immutable.
+// Query is a compiled request. It is immutable once it runs.
 type Query struct {
 	Request *kestrelv1.SearchRequest
 	// Limit is how many hosts the answer is drawn from: MaxLimit if the request has no limit.
 	Limit  int
 	MaxAge time.Duration
+	// DoubtsClocks says that a date suggests a freeze, so that near clocks will not do whoever trusts them.
+	DoubtsClocks bool
 	// Salt and places are set by [Query.In].
 	Salt   uint64
 	places Places

@@ -34,7 +34,7 @@ func compile(text string) (*Query, error) {
 
 // matches reports whether a query holds for a host of site s1 in region r1.
 func matches(t testing.TB, q *Query, cpu float64) bool {
-	row := new(table.Builder).Row("h1", map[string]float64{"cpu": cpu, "ram_free": 4 << 30, "temp": -3},
+	row := new(table.Builder).Row("h1", map[string]float64{"cpu": cpu, "ram_free": 4 << 30, "temp": -3, "zone": 1, "sim": 89990000111222333441},
 		map[string]string{"arch": "arm64", "rack": "12", "note": `it's "on"`})
 	row.Site = "s1"
 	blocks, err := table.DecodeBlocks(table.Encode([]table.Row{row}, 0), 0)
@@ -49,6 +49,7 @@ var verdicts = map[string]bool{
 	"arch = arm64": true, "arch in (amd64, 'arm64')": true, "arch not in (arm64)": false, "arch = ARM64": false,
 	"rack = 12": true, "rack > 11": false, `note = "it's \"on\""`: true, `cpu in (1, 50)`: true,
 	"exists arch": true, "gpu exists": false, "not exists(gpu)": true, "gpu not exists": true,
+	"zone = 1b": false, "sim = 89990000111222333442": false, "sim > 80000000000000000001": true, "ram_free = 4294967296b": true,
 	"gpu != t4": true, "gpus < 1": false, "not gpus < 1": true,
 	"cpu > 90 or cpu < 60 and arch = x": false, "(cpu > 90 || cpu < 60) && !(arch = x)": true,
 	"site = s1 and region in (r1) and id = h1": true, "site = s2": false,
@@ -66,6 +67,8 @@ var faults = map[string]string{
 	"cpu <":                 "position 6: expected a number such as 50, 50%, 4GB or 4GiB, found the end",
 	"cpu < 4GB":             "position 7: cpu is a percentage, but 4GB is a size in bytes",
 	"ram_free > 4 GiG":      `position 14: expected "and", "or" or the end, found "GiG"`,
+	"ram_total > 50%":       "position 13: ram_total is a size in bytes, but 50% is a percentage",
+	"ram_total = 128Gi":     `ram_total is a number, and "128Gi" is not`,
 	"cpu = high":            `position 7: cpu is a number, and "high" is not`,
 	"cpu":                   `position 4: expected a comparison`,
 	"cpu < 5 and":           "position 12: expected the name of an attribute or label, found the end",
