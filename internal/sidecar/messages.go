@@ -67,8 +67,9 @@ type request struct {
 	Values bool    `json:"values"`
 	After  *uint64 `json:"after"`
 
-	Cursor  client.Cursor `json:"cursor"`
-	FromNow bool          `json:"from_now"`
+	Cursor      client.Cursor `json:"cursor"`
+	FromNow     bool          `json:"from_now"`
+	EveryStatus bool          `json:"every_status"`
 
 	Query   query            `json:"query"`
 	Amounts map[string]int64 `json:"amounts"`

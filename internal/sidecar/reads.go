@@ -3,8 +3,10 @@ package sidecar
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // clientCalls need no session.
@@ -62,6 +64,10 @@ func (c *connection) feed(ctx context.Context, r *request) (any, error) {
 	if r.FromNow {
 		options = append(options, client.FromNow())
 	}
+	if r.EveryStatus {
+		options = append(options, client.EveryStatus())
+	}
+	began := clock.Present()
 	for batch, err := range c.Client.Feed(ctx, r.Prefix, r.Cursor, options...) {
 		if err != nil {
 			return nil, err
@@ -70,9 +76,16 @@ func (c *connection) feed(ctx context.Context, r *request) (any, error) {
 		for _, change := range batch.Changes {
 			changes = append(changes, changeOf(change))
 		}
-		c.stream(r, object{
+		item := object{
 			"kind": batch.Kind, "home": batch.Home, "position": batch.Position, "changes": changes, "behind": batch.Behind, "unreachable": notNull(batch.Unreachable),
-		})
+		}
+		if batch.Kind == client.FeedStatus && r.EveryStatus {
+			item["made_ms"], item["age_ms"] = clock.Present().Sub(began).Milliseconds()+1, 0
+			if batch.Behind == 0 {
+				item["age_ms"] = time.Since(batch.AsOf).Milliseconds() + 1
+			}
+		}
+		c.stream(r, item)
 	}
 	return nil, fmt.Errorf("%w: the feed was cancelled, or the sidecar is stopping", client.ErrRefused)
 }

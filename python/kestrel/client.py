@@ -5,11 +5,12 @@ import ssl
 import time
 import zlib
 from base64 import b64decode, b64encode
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from .clock import now
-from .errors import Compacted, Denied, Refused, Unknown
+from .errors import Refused, Unknown
+from .feed import batches
 from .identity import Identity
 from .transport import Message, Transport
 
@@ -19,7 +20,6 @@ _DRIFT = 1.011  # Two clocks may differ in rate by this factor.
 _COVERED_MS = 3000
 _SPACE_HOMES = 64
 _FEED_PATIENCE_SECONDS = 14
-_FEED_PAUSE_SECONDS = 0.2
 
 
 @dataclass(frozen=True)
@@ -176,12 +176,8 @@ class Client:
         Homes that are in the cursor resume there, or raise Compacted if that is too late. With from_now, the
         others have an empty snapshot. The feed resumes by itself if its node is back within 14 s.
         """
-        status = None
-        for fields in self._feed({"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}):
-            if fields == status:
-                continue
-            if fields["kind"] == "STATUS":
-                status = fields
+        request = {"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}
+        for fields in batches(self._feed, request, _FEED_PATIENCE_SECONDS):
             yield FeedBatch(
                 fields["kind"],
                 fields["home"],
@@ -191,23 +187,8 @@ class Client:
                 fields["unreachable"],
             )
 
-    def _feed(self, request: Message) -> Iterator[Message]:
-        heard = now()
-        while True:
-            try:
-                for page in self.transport.stream("Ownership/Feed", request):
-                    for batch in page["batches"]:
-                        if batch["home"]:
-                            request["cursor"][batch["home"]] = batch["position"]
-                        elif not batch["behind"]:
-                            request["from_now"] = False
-                        yield batch
-                    heard = now()
-                raise Refused("the node ended the feed")
-            except (Refused, Unknown) as error:
-                if isinstance(error, Compacted | Denied) or now() - heard > _FEED_PATIENCE_SECONDS:
-                    raise
-            time.sleep(_FEED_PAUSE_SECONDS)
+    def _feed(self, request: Message) -> Generator[list[Message], None, None]:
+        return (page["batches"] for page in self.transport.stream("Ownership/Feed", request))
 
     def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
         """Save a value under a fence, and return the record's new version."""

@@ -12,6 +12,7 @@ from typing import Any
 from ..client import Answer, Census, Change, FeedBatch, Host, Record, Total
 from ..clock import now
 from ..errors import Invalid, Refused, Unknown
+from ..feed import batches
 from .wire import Connection, Message, checked, clock_us
 
 _WRITES = {"fenced_put", "fenced_delete", "report", "announce", "retire"}
@@ -88,8 +89,11 @@ class Client:
         Homes that are in the cursor resume there, or raise Compacted if that is too late. With from_now, the
         others have an empty snapshot. If the sidecar stops it raises Refused: feed again from the cursor.
         """
-        for answer in self._answers("feed", prefix=prefix, cursor=dict(cursor or {}), from_now=from_now):
-            item = answer["item"]
+
+        def call(request: Message) -> Generator[list[Message], None, None]:
+            return ([answer["item"]] for answer in self._answers("feed", every_status=True, **request))
+
+        for item in batches(call, {"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}, 0):
             yield FeedBatch(
                 item["kind"].upper(),
                 item["home"],

@@ -81,19 +81,12 @@ public final class Client {
      * fails with {@code REFUSED}: feed again from the cursor. Close the stream.
      */
     public Stream<FeedBatch> feed(String prefix, Map<String, String> cursor) {
-        return feed(new Request("feed").with("prefix", prefix).with("cursor", cursor));
-    }
-
-    private Stream<FeedBatch> feed(Request request) {
-        var connection = new Connection(socket);
-        JsonObject first = connection.ask(request, Reason.REFUSED);
-        connection.waitWithoutLimit();
-        return items(connection, first, FeedBatch.class);
+        return new Feed(socket, prefix, cursor, Clock.SYSTEM::micros).open(false);
     }
 
     /** Is like {@link #feed(String, Map)}, but the homes that exist now have an empty snapshot. */
     public Stream<FeedBatch> feedFromNow(String prefix) {
-        return feed(new Request("feed").with("prefix", prefix).with("from_now", true));
+        return new Feed(socket, prefix, null, Clock.SYSTEM::micros).open(true);
     }
 
     /** Saves a value under a fence, for a caller with the owner's identity, and returns the new version. */
