@@ -97,7 +97,7 @@ func configCommand() *cobra.Command {
 			keyringErr = keyring.Serves(site.Addr, site.HTTPAddr)
 		}
 		_, foundingErr := server.ReadFounding(cfg)
-		if err := errors.Join(topologyErr, keyringErr, foundingErr, host.CheckDurableMarks(cfg.DurableMarkDir, cfg.DataDir)); err != nil {
+		if err := errors.Join(topologyErr, keyringErr, foundingErr, host.CheckMarks(cfg.MarkDir, cfg.DurableMarkDir, cfg.DataDir)); err != nil {
 			return codedError{exitUsage, err}
 		}
 		fmt.Fprintf(command.OutOrStdout(), "OK: site %s in region %s of cluster %s (%d regions, %d sites). Its certificate expires on %s.\n",

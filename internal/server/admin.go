@@ -12,6 +12,6 @@ func (n *Node) startAdmin() error {
 	observer.Obstacles = n.Steward.FoundingObstacles
 	n.Admin = &admin.Server{Steward: n.Steward, Observer: observer}
 	kestrelv1.RegisterAdminServer(n.audited, n.Admin)
-	kestrelv1.RegisterBackupServer(n.audited, &admin.BackupServer{Keeper: &backup.Keeper{Steward: n.Steward, ClusterID: n.Config.ClusterID}})
+	kestrelv1.RegisterBackupServer(n.audited, &admin.BackupServer{Keeper: &backup.Keeper{Steward: n.Steward, ClusterID: n.Config.ClusterID, File: n.origin.file}})
 	return nil
 }

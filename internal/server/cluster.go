@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,9 +45,8 @@ type membership struct {
 
 	mu    sync.Mutex
 	stamp datadir.Stamp
-	// met is set by a peer of the same incarnation. Until then strangers holds those of others.
-	met       bool
-	strangers map[string]bool
+	// met holds the peers of the same incarnation. Until there is one, strangers holds those of others.
+	met, strangers map[string]bool
 }
 
 // inspectDisk refuses a data directory that is another cluster's or site's, and changes nothing.
@@ -54,6 +54,9 @@ func inspectDisk(cfg *config.Config) (datadir.Stamp, error) {
 	stamp, found, err := datadir.Inspect(cfg.DataDir, cfg.ClusterID, cfg.Site, "replicas-v*", "maps*")
 	if err == nil && found == datadir.Unstamped && cfg.Version >= config.StampedVersion {
 		err = datadir.Foreign(cfg.DataDir, "names no cluster, so it is from release 0.3.0 or earlier, but this site's configuration has version 2 and is newer")
+	}
+	if err == nil {
+		err = checkNotGrown(cfg.DataDir)
 	}
 	if err != nil || !datadir.Formatted(cfg.DataDir) {
 		return stamp, err
@@ -107,10 +110,13 @@ func (m *membership) Admit(site string, theirs transport.Cluster) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if theirs.Incarnation == m.stamp.Incarnation {
-		m.met = true
+		if m.met == nil {
+			m.met = map[string]bool{}
+		}
+		m.met[site] = true
 		return nil
 	}
-	if !m.met && !m.strangers[site] {
+	if len(m.met) == 0 && !m.strangers[site] {
 		if m.strangers[site] = true; len(m.strangers) == strangerWitnesses {
 			time.AfterFunc(strangerPatience, m.leaveIfAlone)
 		}
@@ -118,10 +124,16 @@ func (m *membership) Admit(site string, theirs transport.Cluster) error {
 	return fmt.Errorf("the disks of site %s and of this node are from different foundings of cluster %s", site, theirs.ID)
 }
 
+func (m *membership) acquaintances() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Sorted(maps.Keys(m.met))
+}
+
 func (m *membership) leaveIfAlone() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.met {
+	if len(m.met) == 0 {
 		m.fail(datadir.Foreign(m.dataDir, fmt.Sprintf("is from another founding of cluster %s than the disks of all %d sites that answer",
 			m.stamp.ClusterID, len(m.strangers))))
 	}

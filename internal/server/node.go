@@ -117,7 +117,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := host.CheckDurableMarks(cfg.DurableMarkDir, cfg.DataDir); err != nil {
+	if err := host.CheckMarks(cfg.MarkDir, cfg.DurableMarkDir, cfg.DataDir); err != nil {
 		return err
 	}
 

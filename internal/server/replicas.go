@@ -25,8 +25,8 @@ func (n *Node) startReplicas() (err error) {
 		Mapped:    func(id group.ID) *wire.Quorum { return n.Maps.Atlas().Quorum(id) },
 		Quotas:    func() *wire.Quotas { return n.Maps.Atlas().Root().GetQuotas() },
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail, Founds: n.genesis.Awaits, LeastVoters: n.origin.leastVoters,
-		HistoryBytes: n.Config.HistoryBytes(),
-		Submit:       n.Caller.Submit, Backlog: n.transport.Backlog, Drained: n.isDrained, Format: n.Format,
+		HistoryBytes: n.Config.HistoryBytes(), Outside: outside{n},
+		Submit: n.Caller.Submit, Backlog: n.transport.Backlog, Drained: n.isDrained, Format: n.Format,
 	})
 	if err != nil {
 		return err

@@ -63,7 +63,7 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 			return changes{group.ID(m.Group): change}, nil
 		})
 		switch {
-		case errors.Is(err, errNotFound) && wasSite(s.atlas(), site):
+		case errors.Is(err, errNotFound) && s.atlas().SiteRetired(site):
 			return done("site %s is retired: stop its node and revoke its certificate", site)
 		case err != nil:
 			return reversedOr(err, "site", site)
@@ -81,11 +81,7 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 	})
 }
 
-// wasSite and wasRegion report whether a name that the fleet lacks has been retired.
-func wasSite(atlas directory.Atlas, name string) bool {
-	return slices.ContainsFunc(atlas, func(m *wire.Map) bool { return slices.Contains(m.RetiredSites, name) })
-}
-
+// wasRegion reports whether a name that the fleet lacks has been retired.
 func wasRegion(atlas directory.Atlas, name string) bool {
 	return slices.ContainsFunc(atlas.Root().GetRegions(), func(r *wire.RegionEntry) bool { return r.Name == name })
 }

@@ -42,10 +42,15 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 		if wentBack || len(replicas) == 0 && forgetful {
 			return nil, failf(route.ErrRefused, "the disk of site %s was replaced or rolled back, and lacks writes: bring another voter back", site)
 		}
+		for _, status := range replicas {
+			if status.Suspicion != wire.Suspicion_NO_SUSPICION && !request.Force {
+				return nil, failf(route.ErrRefused, "%s: bring another voter back, or take that risk with --force", overview.Suspect(status.Suspicion, site))
+			}
+		}
 		var calls errgroup.Group
 		for _, status := range replicas {
 			calls.Go(func() error {
-				_, err := s.Steward.Caller.Call(ctx, route.Request{Group: group.ID(status.Group), Site: site, Body: &wire.Request{Vouch: true}})
+				_, err := s.Steward.Caller.Call(ctx, route.Request{Group: group.ID(status.Group), Site: site, Body: &wire.Request{Vouch: true, ForceVouch: request.Force}})
 				return err
 			})
 		}

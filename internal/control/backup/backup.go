@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/steward"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
@@ -40,6 +41,8 @@ const (
 type Keeper struct {
 	*steward.Steward
 	ClusterID string
+	// File, if set, is the topology that the node started from.
+	File *topology.Topology
 
 	// vigils holds a *vigil for each cell and set of silent sites.
 	vigils sync.Map

@@ -61,6 +61,7 @@ func (k *Keeper) listOlderCells(ctx context.Context) error {
 		return nil
 	}
 	found, silent := k.findReplicas(ctx)
+	silent = append(silent, k.unmappedSites()...)
 	if len(silent) == 0 && k.Maps.Atlas().Complete() {
 		var cells []uint64
 		for _, id := range slices.Sorted(maps.Keys(found)) {
@@ -75,6 +76,22 @@ func (k *Keeper) listOlderCells(ctx context.Context) error {
 		return err
 	}
 	return refusef("the root cannot list every cell until all region quorums, or else all sites, have answered once since the upgrade. "+
-		"Start these sites, with empty data folders if theirs are lost: %s. Of the known cells, these have no majority: %s",
+		"Start these sites, with empty data folders if theirs are lost: %s. Take any that never joined out of this node's topology file. Of the known cells, these have no majority: %s",
 		strings.Join(silent, " "), listCells(s.unheard()))
+}
+
+// unmappedSites lists those of the node's topology file that its maps neither have nor have retired. They may have joined
+// by a region's map that no running site has, and hold a whole cell. Their gossip brings that map once they run.
+func (k *Keeper) unmappedSites() (sites []string) {
+	if k.File == nil {
+		return nil
+	}
+	atlas := k.Maps.Atlas()
+	for site := range k.File.Sites() {
+		// The root, which has answered, knows every region.
+		if entry, _ := atlas.Site(site.Name); entry == nil && atlas.Region(site.Region) != nil && !atlas.SiteRetired(site.Name) {
+			sites = append(sites, site.Name)
+		}
+	}
+	return sites
 }

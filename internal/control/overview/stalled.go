@@ -12,7 +12,7 @@ import (
 // explainStalls names what would restart the groups whose voters cannot prove their disks current, and keeps one
 // that is doing without a voter from passing for healthy.
 func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
-	var unproven, forgetful, hopeless, disputed, unmarked stall
+	var unproven, forgetful, hopeless, disputed, unmarked, forked, broken, moved stall
 	for i, g := range groups {
 		described := status.Groups[i]
 		if len(described.Voters) < len(g.Desired) {
@@ -34,6 +34,14 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 		if len(described.Voters) > 1 {
 			unmarked.add(described.Name, with((*wire.ReplicaStatus).GetMarkVanished), nil)
 		}
+		if sites := with((*wire.ReplicaStatus).GetForked); len(sites) > 0 {
+			forked.add(described.Name, sites, nil)
+		}
+		suspect := func(suspicion wire.Suspicion) []string {
+			return with(func(replica *wire.ReplicaStatus) bool {
+				return replica.GetSuspicion() == suspicion && replica.Trust == wire.Trust_UNPROVEN
+			})
+		}
 		// A group restarts by itself with all its voters, or with a majority if half of all are current.
 		switch voters := len(described.Voters); {
 		case described.Leader == "" && len(with((*wire.ReplicaStatus).GetDisputed)) > 0:
@@ -43,6 +51,8 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 		case described.Leader != "" || len(away) == 0 || voters-len(away) < majority(described) || 2*len(current) >= voters:
 		case 2*(len(current)+len(doubted)) >= voters:
 			unproven.add(described.Name, doubted, away)
+			broken.add(described.Name, suspect(wire.Suspicion_BROKEN_END), nil)
+			moved.add(described.Name, suspect(wire.Suspicion_OTHER_MACHINE), nil)
 		case len(behind)+len(old) > 0:
 			forgetful.add(described.Name, slices.Concat(behind, old), away)
 		}
@@ -69,6 +79,25 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 			"Bring back %s or, if the rebooted disks were not replaced or restored, run: kestrel admin vouch %s",
 			Count(len(unproven.groups), "group"), list(unproven.groups), list(unproven.away), strings.Join(unproven.sites, " ")))
 	}
+	const needsForce = "A vouch needs --force, because %s."
+	if len(broken.sites) > 0 {
+		degrade(status, fmt.Sprintf(needsForce, Suspect(wire.Suspicion_BROKEN_END, list(broken.sites))))
+	}
+	if len(moved.sites) > 0 {
+		degrade(status, fmt.Sprintf(needsForce, Suspect(wire.Suspicion_OTHER_MACHINE, list(moved.sites))))
+	}
+	if len(forked.sites) > 0 {
+		degrade(status, fmt.Sprintf("%s lost saved writes, as after a wrong vouch (%s). The replicas that had them were set aside at %s, and no longer answer. "+
+			"This clears once their *.forked folders are moved out of data_dir.", Count(len(forked.groups), "group"), list(forked.groups), list(forked.sites)))
+	}
+}
+
+// Suspect says why a vouch for some sites could lose writes.
+func Suspect(suspicion wire.Suspicion, sites string) string {
+	if suspicion == wire.Suspicion_OTHER_MACHINE {
+		return fmt.Sprintf("the disk of %s has come from another machine, and saved writes can be lost if that one starts the node again without a reboot", sites)
+	}
+	return fmt.Sprintf("a log at %s ends in a broken record, which may have been a saved write", sites)
 }
 
 // stall is the groups that some sites' disks have stopped, and their voters that are away.

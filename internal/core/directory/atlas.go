@@ -67,6 +67,11 @@ func (a Atlas) Region(name string) *wire.RegionEntry {
 	return first(a.Regions(), func(r *wire.RegionEntry) bool { return r.Name == name })
 }
 
+// SiteRetired reports whether an operator has ever told a site to leave.
+func (a Atlas) SiteRetired(name string) bool {
+	return slices.ContainsFunc(a, func(m *wire.Map) bool { return slices.Contains(m.RetiredSites, name) })
+}
+
 // Site finds a site and its region, or returns nils.
 func (a Atlas) Site(name string) (*wire.SiteEntry, *wire.RegionEntry) {
 	for _, region := range a.Regions() {

@@ -119,4 +119,6 @@ const (
 	sharedCancels
 	// A followed home's events have their records' heritage, and it marks the changes of labels that come with no event.
 	toldLabels
+	// The fences are raised after a recovery election that rested on an operator's word.
+	fencesFollowEras
 )

@@ -151,6 +151,10 @@ func (p *Probation) Screen(from string, envelope *wire.Envelope, now time.Durati
 			// Another cluster's checkpoint shows nothing to be committed here.
 			heartbeat.SavedTerm, heartbeat.SavedIndex = 0, 0
 		}
+		if p.Unconfirmed || !borneOut(heartbeat) {
+			// Two clusters' logs differ, and that is no fork.
+			heartbeat.AppliedTerm, heartbeat.Differs = 0, 0
+		}
 	}
 	if !p.Unconfirmed {
 		return

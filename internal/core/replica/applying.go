@@ -30,7 +30,7 @@ func (a *applying) queue(batch *raftpb.Message) {
 // goesOn reports whether the cycle has work left to do. A long queue ignores the budget: only a
 // follower's slowness holds its leader back, and its log would otherwise grow without bound.
 func (r *Replica) goesOn(budget int) bool {
-	return r.applying.spent < budget || r.applying.bytes > maxCyclesQueued*r.cycleBytes()
+	return !r.Forked() && (r.applying.spent < budget || r.applying.bytes > maxCyclesQueued*r.cycleBytes())
 }
 
 // cycleBytes is about how much work one cycle does, which is one call of Advance.

@@ -63,7 +63,11 @@ func (r *Replica) checkpointDue() bool {
 		return true
 	}
 	// One checkpoint is written while the next one's log builds up.
-	return max(t.unsavedBytes, f.past) >= min(threshold, r.unsavedLimit()/2)
+	if max(t.unsavedBytes, f.past) >= min(threshold, r.unsavedLimit()/2) {
+		return true
+	}
+	// Padding takes no memory.
+	return t.unsavedBytes > 0 && t.paddedBytes >= min(threshold, max(f.Disk, minUnsavedBytes)/2)
 }
 
 // hushed reports whether a failover's first writes may need the machine.
@@ -110,7 +114,7 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	r.table.takenAt = r.now
 	checkpoint := &wire.Checkpoint{
 		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(r.format), Origin: r.appliedOrigin,
-		HoldUs: Microseconds(r.embargo.until - r.now - limits.MostEmbargo),
+		HoldUs: Microseconds(r.embargo.until - r.now - limits.MostEmbargo), Digest: r.forks.digest,
 	}
 	keptAfter := min(r.logToKeep(), r.applied)
 	r.log.KeepAfter(keptAfter)

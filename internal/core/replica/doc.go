@@ -15,6 +15,8 @@
 // to Raft its former self has crashed for good. The leader adds it as a learner and swaps it in.
 // When too few replicas have proof to elect a leader, they hold a recovery election instead (see recovery.go).
 // Proof holds only until the site has run without it, here or on another machine (see package lineage).
+// Should committed entries be lost all the same, their terms and fences are not used again (see vouch.go),
+// and a replica that still has them stops (see forks.go).
 //
 // # What is saved
 //

@@ -97,6 +97,9 @@ func applyAs(machine Machine, state *Format, proposal *wire.Proposal, index uint
 	if dated, ok := machine.(Dated); ok {
 		dated.SetWallTime(proposal.AtMs)
 	}
+	if fenced, ok := machine.(Fenced); ok {
+		fenced.SetEra(EraOf(proposal.Term))
+	}
 	return machine.Apply(index, proposal.Command, wantAnswer)
 }
 

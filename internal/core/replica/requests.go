@@ -30,7 +30,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.server.Subscribe(c, request)
 	case request.Command == nil && request.Query == nil && request.Desired == nil && request.Snapshot == nil:
 		if r.noteAsker(c); request.Vouch {
-			r.vouch()
+			r.vouch(request.ForceVouch)
 		}
 		reply := r.newReply(c, wire.Reply_OK, nil)
 		reply.Status = r.Status()

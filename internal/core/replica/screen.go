@@ -20,7 +20,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		return
 	}
 	sender := r.peer(from)
-	if sender == nil {
+	if sender == nil || r.acrossFork(sender, message) {
 		return
 	}
 	switch message.GetType() {

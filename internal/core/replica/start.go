@@ -32,9 +32,6 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	if config.Drained == nil {
 		config.Drained = func(string) bool { return false }
 	}
-	if config.Exposures == nil {
-		config.Exposures = new(lineage.Exposures).Add
-	}
 	config.WriteBytes = cmp.Or(config.WriteBytes, defaultWriteBytes)
 	r := &Replica{Config: config, machine: machine}
 	r.origin = r.randomID()
@@ -57,6 +54,10 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	r.noteBarriers(saved.Entries)
 	r.fit()
 	r.identity.Hollow = saved.Disproved || !r.remembers()
+	r.evidence.StartIn(r.MachineID, saved.Proven, saved.BrokenEnd)
+	if saved.Disproved {
+		r.evidence.Disprove()
+	}
 	if !r.hasState() {
 		r.evidence.StartEmpty()
 	}
@@ -74,6 +75,9 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 
 // assemble makes the replica's parts.
 func (r *Replica) assemble(identity *wire.Identity, now time.Duration) {
+	if r.Exposures == nil {
+		r.Exposures = new(lineage.Exposures).Add
+	}
 	r.identity = identity
 	r.evidence = lineage.New(r.Site, identity, r.Exposures)
 	r.log = raftlog.New(r.Disk.ReadLog)
@@ -150,6 +154,7 @@ func (r *Replica) load() error {
 	r.identity.Term = max(r.identity.Term, checkpoint.Term)
 	r.format = max(Format(checkpoint.Format), BaseFormat)
 	r.arrivals = raftlog.Arrivals{}
+	r.forks.restart(checkpoint)
 	r.embargoCheckpoint()
 	r.setMembership(checkpoint.Membership)
 	if err := r.machine.Load(&r.table, r.scanner(view)); err != nil {

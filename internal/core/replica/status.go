@@ -14,7 +14,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote() && !m.Joining(r.identity.Replica),
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Desired: m.Desired, Shortage: r.Shortage(),
 	}
-	status.Trust = r.trust()
+	status.Trust, status.Suspicion = r.trust(), r.identity.Suspicion
 	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && (!r.remembers() || r.allLackCommitted())
 	status.AppliedTerm, status.WentBack = r.appliedTerm, r.evidence.WentBack()
 	status.LastTerm, status.LastIndex = r.log.Last()
@@ -32,7 +32,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		if p := r.peer(site); p == nil {
 			described.Lagging, described.Exhausted = status.Lagging, r.exhausted()
 		} else if p.Heard() {
-			described.Lagging, described.Exhausted = p.Heartbeat.Lagging, p.Heartbeat.Exhausted
+			described.Lagging, described.Exhausted = p.Heartbeat.Lagging || r.differsFrom(p), p.Heartbeat.Exhausted
 		}
 		described.Standing = described.Standing && !described.Lagging
 		if p := r.peer(site); p != nil && (!p.Heartbeat.Content || !p.Heard()) {

@@ -26,6 +26,8 @@ type table struct {
 	// while it is being written.
 	unsavedBytes, savingBytes int
 	takenAt                   time.Duration
+	// paddedBytes is the least that the writes since the newest checkpoint take on disk.
+	paddedBytes int
 	// freesLog says that the disk keeps log which nobody awaits any more.
 	freesLog bool
 	// pastSaved, if set, runs once the checkpoint that is being written is saved.
@@ -125,7 +127,7 @@ func (t *table) Delete(key string) { t.set(key, nil) }
 
 // take starts a checkpoint, and returns its changes.
 func (t *table) take() []Change {
-	t.savingBytes = t.unsavedBytes
+	t.savingBytes, t.paddedBytes = t.unsavedBytes, 0
 	t.saving, t.changes, t.unsavedBytes = new(t.changes), changeSet{expected: min(len(t.changes.list), maxExpectedChanges)}, 0
 	return t.saving.list
 }

@@ -55,7 +55,10 @@ func TestDamageBeforeTheLastAppendIsNoTornEnd(t *testing.T) {
 			require.NoError(t, os.WriteFile(path[:len(path)-len("1.log")]+"2.log", nil, 0o600))
 		}
 		for at := 0; at < synced; at += 7 {
-			flipped, blank := slices.Clone(whole[:4096]), slices.Clone(whole[:4096])
+			if inPadding := slices.Max(whole[at:at+32]) == 0; inPadding && at%100 != 0 {
+				continue
+			}
+			flipped, blank := slices.Clone(whole[:4*block]), slices.Clone(whole[:4*block])
 			flipped[at] ^= 4
 			clear(blank[at:synced])
 			for _, damaged := range [][]byte{flipped, blank} {
@@ -115,9 +118,24 @@ func TestAValueCannotPassForALaterAppend(t *testing.T) {
 		d.append(1, 1, 2)
 		path, data := d.lastSegment()
 		forged := segmentOf(t, &wire.LogRecord{Identity: &wire.Identity{Writes: 9}, Seal: seal, Synced: 8})
-		copy(data[1000:], forged)
+		copy(data[block+1000:], forged)
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 		require.NoError(t, os.WriteFile(path[:len(path)-len("1.log")]+"2.log", append(make([]byte, 4096), forged...), 0o600))
 		require.Equal(t, []string{"1.1", "1.2"}, logOf(t, d.reopen()))
+	}
+}
+
+// Release 0.6.0 let two clusters write the same marks.
+func TestAnotherClustersMarkSaysNothingOfTheDisk(t *testing.T) {
+	for _, owner := range []string{"", "another"} {
+		d, other := newDisk(t), newDisk(t)
+		d.append(1, 1, 1)
+		other.config.MarkFile, other.config.MarkOwner, other.identity.Lineage = d.config.MarkFile, owner, 8
+		other.reopen()
+		other.append(1, 1, 1)
+		other.append(1, 2, 2)
+		saved := d.reopen()
+		require.False(t, saved.Proven)
+		require.Equal(t, owner == d.config.MarkOwner, saved.Disproved)
 	}
 }

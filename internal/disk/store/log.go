@@ -105,6 +105,12 @@ func (s *Store) writeLog(writes []replica.LogWrite) {
 		bytes := 0
 		for ; len(records) < len(writes) && bytes < maxSyncBytes; bytes += records[len(records)-1].SizeVT() {
 			write := writes[len(records)]
+			if n := len(write.Entries); n > 0 {
+				s.end.reach = write.Entries[n-1].GetIndex()
+			} else if write.Clear {
+				s.end.reach = write.Identity.Commit
+			}
+			write.Identity.Reach = s.end.reach
 			records = append(records, &wire.LogRecord{
 				Identity: write.Identity, Clear: write.Clear, Entries: raftlog.EntriesToWire(write.Entries), Seal: s.seal, Synced: writes[0].Identity.Writes - 1,
 			})
@@ -113,6 +119,10 @@ func (s *Store) writeLog(writes []replica.LogWrite) {
 		s.check(err)
 		s.check(s.mark.set(writes[len(records)-1].Identity))
 		s.end.at, s.end.unattested = time.Now(), writes[len(records)-1].Identity.Writes
+		if segment != s.end.segment {
+			s.end.segment = segment
+			s.check(s.attest())
+		}
 		for _, write := range writes[:len(records)] {
 			s.spans.note(segment, write.Clear, write.Entries)
 		}

@@ -24,6 +24,7 @@ type mark struct {
 	memory []byte
 	words  *markWords
 	boot   uint64
+	owner  uint64
 	// device is set instead of memory if the mark is on a second device, where it outlives the machine's boot too.
 	device *os.File
 }
@@ -32,17 +33,18 @@ type markWords struct {
 	// seal ties the count to one history of the disk and one boot of the machine, in case the
 	// directory is not in memory after all.
 	seal, writes atomic.Uint64
-	// boot tells a mark of another history from one of another boot. Releases up to 0.4.0 left it zero.
+	// boot tells a mark of another history from one of another boot, cluster or site. Releases up to 0.6.0 named
+	// at most the boot, and let two nodes write the same file.
 	boot atomic.Uint64
 }
 
 // openMark does without a mark if it cannot keep one. The replica then begins a later run, which voids any mark that is left.
-func openMark(path string, log *slog.Logger) (*mark, error) {
+func openMark(path, owner string, log *slog.Logger) (*mark, error) {
 	boot, err := bootID()
 	if err != nil {
 		return nil, fmt.Errorf("identify this boot: %w", err)
 	}
-	m := &mark{words: &markWords{}, boot: xxhash.Sum64String(boot)}
+	m := &mark{words: &markWords{}, boot: xxhash.Sum64String(boot), owner: xxhash.Sum64String(owner)}
 	switch m.memory, err = mapMark(path); {
 	case err == nil:
 		m.words = (*markWords)(unsafe.Pointer(&m.memory[0]))
@@ -93,7 +95,8 @@ func (m *mark) proves(identity *wire.Identity) bool {
 // does not show that: the disk may have run on in another machine.
 func (m *mark) disproves(identity *wire.Identity) bool {
 	seal := m.words.seal.Load()
-	return identity.Writes < m.words.writes.Load() && (seal == identity.Lineage^m.boot || seal != 0 && m.words.boot.Load() == m.boot)
+	ofThisSite := seal != 0 && m.words.boot.Load() == m.boot^m.owner
+	return identity.Writes < m.words.writes.Load() && (seal == identity.Lineage^m.boot || ofThisSite)
 }
 
 // set may be cut short by a crash at any point, and then proves nothing false.
@@ -103,7 +106,7 @@ func (m *mark) set(identity *wire.Identity) error {
 		m.words.seal.Store(0)
 	}
 	m.words.writes.Store(identity.Writes)
-	m.words.boot.Store(m.boot)
+	m.words.boot.Store(m.boot ^ m.owner)
 	m.words.seal.Store(seal)
 	if m.device != nil {
 		return m.save()

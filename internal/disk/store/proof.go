@@ -12,7 +12,7 @@ func (s *Store) checkMark() (err error) {
 	if s.DurableMark {
 		s.mark, err = openDurableMark(s.MarkFile)
 	} else {
-		s.mark, err = openMark(s.MarkFile, s.Logger)
+		s.mark, err = openMark(s.MarkFile, s.MarkOwner, s.Logger)
 	}
 	identity := s.saved.Identity
 	if err != nil || identity == nil {

@@ -27,9 +27,10 @@ func compareIndex(p place, index uint64) int { return cmp.Compare(p.index, index
 type survey struct {
 	identity *wire.Identity
 	places   []place
-	segment  wal.Segment
-	seal     uint64
-	spans    *spans
+	// segment is the newest that has a record. first is the oldest, or zero if the log still has its first write.
+	first, segment wal.Segment
+	seal           uint64
+	spans          *spans
 }
 
 func (v *survey) visit(segment wal.Segment, encoded []byte) error {
@@ -46,6 +47,9 @@ func (v *survey) visit(segment wal.Segment, encoded []byte) error {
 	case !follows:
 		// Damage ends a segment, so a gap shows only at the next one's start.
 		return fmt.Errorf("%w: log segment %d", ErrCorrupt, segment)
+	}
+	if v.identity == nil && record.Identity.Writes > 1 {
+		v.first = segment
 	}
 	v.identity, v.segment, v.seal = record.Identity, segment, record.Seal
 	if record.Clear {
@@ -71,6 +75,9 @@ func (s *Store) openLog() (err error) {
 	if err = found.checkEnd(s.log); err != nil {
 		return err
 	}
+	if err = s.checkPostscript(found.identity.GetWrites()); err != nil {
+		return err
+	}
 	s.seal = newSeal(found.seal)
 	identity := found.identity
 	view := s.View(identity.GetGeneration())
@@ -87,10 +94,19 @@ func (s *Store) openLog() (err error) {
 			return fmt.Errorf("%w: log entry %d is missing", ErrCorrupt, last)
 		}
 	}
-	if identity.GetCommit() > last {
-		return fmt.Errorf("%w: the log ends before its commit index", ErrCorrupt)
+	// The count of writes does not show the loss of the oldest segment, or of the newest checkpoint, if no entry is in a later segment.
+	if reach := max(identity.GetReach(), identity.GetCommit()); reach > last {
+		return fmt.Errorf("%w: the log has reached entry %d, and now ends at %d", ErrCorrupt, reach, last)
 	}
-	s.saved = replica.Saved{Identity: identity}
+	// Release 0.6.0 saved no reach.
+	if broken := s.log.Broken(); identity.GetReach() == 0 && len(found.places) == 0 && len(broken) > 0 && broken[0] < found.first {
+		return fmt.Errorf("%w: log segment %d has lost its start", ErrCorrupt, broken[0])
+	}
+	if s.end.reach = last; identity != nil {
+		identity.Reach = 0
+	}
+	atEnd := func(segment wal.Segment) bool { return segment >= found.segment }
+	s.saved = replica.Saved{Identity: identity, BrokenEnd: slices.ContainsFunc(s.log.Broken(), atEnd)}
 	// The newest entries stay in memory: all that may not be committed, and what else fits.
 	start, bytes := len(places), 0
 	for start > 0 && (s.ReplayBytes == 0 || bytes < s.ReplayBytes || places[start-1].index > identity.Commit) {

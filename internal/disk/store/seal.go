@@ -4,13 +4,10 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"sync"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/kestrel/internal/disk/wal"
-	"example.com/kestrel/internal/wire"
 )
 
 const (
@@ -43,39 +40,6 @@ func trailer(encoded []byte) (seal, synced uint64) {
 		return binary.LittleEndian.Uint64(encoded[at+1:])
 	}
 	return field(sealField, 2), field(syncedField, 1)
-}
-
-// logEnd is the state of the log's last append. Its lock is held by whoever writes the log.
-type logEnd struct {
-	sync.Mutex
-	at time.Time
-	// unattested is the count of writes, if no postscript says so yet.
-	unattested uint64
-}
-
-// postscriptDue does not wait for a write that is under way.
-func (s *Store) postscriptDue() bool {
-	if !s.end.TryLock() {
-		return false
-	}
-	defer s.end.Unlock()
-	return s.PostscriptAfter > 0 && s.end.unattested > 0 && time.Since(s.end.at) > s.PostscriptAfter
-}
-
-// writePostscript says of the last append what only a later one would: that it was synced, and so cannot be torn.
-func (s *Store) writePostscript() error {
-	s.end.Lock()
-	defer s.end.Unlock()
-	if s.PostscriptAfter == 0 || s.end.unattested == 0 || s.abandoned.Load() {
-		return nil
-	}
-	err := s.log.Postscript(&wire.LogRecord{Seal: s.seal, Synced: s.end.unattested})
-	if IsFull(err) {
-		s.end.at = time.Now()
-		return nil
-	}
-	s.end.unattested = 0
-	return err
 }
 
 // checkEnd tells a torn end of the log from damage. Only the last append can be torn, so no record

@@ -28,6 +28,8 @@ var ErrCorrupt = errors.New("the replica's files are corrupt")
 // Config says where a store lives and whom it reports to.
 type Config struct {
 	Dir, MarkFile string
+	// MarkOwner names the cluster and the site.
+	MarkOwner string
 	// DurableMark says that the mark's file is on a second device, and is to be synced.
 	DurableMark bool
 	Shared      *Shared

@@ -337,23 +337,29 @@ func flip(path string, data []byte, at int) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
-// readAll returns the keys, or the first failure. A store that fails is abandoned, as its process would be.
-func readAll(config Config, dir string) (keys []string, err error) {
-	outcome := make(chan error, 1)
-	config.Dir, config.Failed = dir, func(err error) { outcome <- err; select {} }
+// readAll returns the keys, or the first failure.
+func readAll(config Config, dir string) ([]string, error) {
+	config.Dir = dir
 	var read []string
+	if err := tryStore(config, func(s *Store) { read = keysOf(s.View(1)) }); err != nil {
+		return nil, err
+	}
+	return read, nil
+}
+
+// tryStore opens a store, uses it and returns its first failure. One that fails is abandoned, as its process would be.
+func tryStore(config Config, use func(*Store)) error {
+	outcome := make(chan error, 1)
+	config.Failed = func(err error) { outcome <- err; select {} }
 	go func() {
 		s, err := Open(config)
 		if err == nil {
-			read = keysOf(s.View(1))
+			use(s)
 			err = s.Close()
 		}
 		outcome <- err
 	}()
-	if err := <-outcome; err != nil {
-		return nil, err
-	}
-	return read, nil
+	return <-outcome
 }
 
 type rawRecord []byte

@@ -84,18 +84,18 @@ func TestTornAppendLosesOnlyItself(t *testing.T) {
 		_, got = reopen(t, dir)
 		requireRecords(t, append(want, text("next")), got, what...)
 	}
-	start := 2*headerBytes + 800
-	ends := []int{start + headerBytes + 900, start + 2*headerBytes + 1900}
+	start := blockBytes
+	ends := []int{start + headerBytes + 900, start + blockBytes}
 	intact := func(image []byte) (whole int) {
 		for whole < len(ends) && bytes.HasPrefix(image, after[:ends[whole]]) {
 			whole++
 		}
 		return whole
 	}
-	// A disk may write any of the append's five sectors and not the others.
-	for written := range 1 << 5 {
-		image := slices.Clone(before[:blockBytes])
-		for i := range 5 {
+	// A disk may write any of the append's eight sectors and not the others.
+	for written := range 1 << 8 {
+		image := slices.Clone(before[:3*blockBytes])
+		for i := range 8 {
 			if at := (start/sector + i) * sector; written>>i&1 == 1 {
 				copy(image[at:at+sector], after[at:])
 			}
@@ -183,4 +183,31 @@ func TestAStartWritesAgainWhatARefusedSyncMayHaveLost(t *testing.T) {
 	require.Equal(t, 1, visited)
 	_, records := reopen(t, dir)
 	require.Equal(t, []text{filled('a', 100)}, records)
+}
+
+// A disk may lose every block that it is writing when the power fails.
+func TestNothingThatIsSyncedIsWrittenOver(t *testing.T) {
+	dir := t.TempDir()
+	log, _ := reopen(t, dir)
+	var want []text
+	for size := blockBytes - 3*headerBytes; size <= blockBytes; size++ {
+		want = append(want, filled('a', size))
+		path := log.path(add(t, log, want[len(want)-1]))
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		clear(data[log.offset:])
+		image := t.TempDir()
+		require.NoError(t, os.WriteFile((&Log{dir: image}).path(1), data, 0o600))
+		_, got := reopen(t, image)
+		requireRecords(t, want, got, "size", size)
+	}
+	before, err := os.Open(log.path(1))
+	require.NoError(t, err)
+	defer before.Close()
+	reopen(t, dir)
+	old, err := before.Stat()
+	require.NoError(t, err)
+	present, err := os.Stat(log.path(1))
+	require.NoError(t, err)
+	require.False(t, os.SameFile(old, present), "a start saves the last segment again in another file")
 }

@@ -168,6 +168,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 			l.applyEdit(entry.GetIndex(), proposal.Command)
 		} else {
 			l.state.SetWallTime(proposal.AtMs)
+			l.state.SetEra(replica.EraOf(proposal.Term))
 			w.model.apply(l, entry.GetIndex(), proposal.Command)
 		}
 	}

@@ -208,8 +208,8 @@ func TestASpoiledRecoveryElectionIsHeldAgainAtOnce(t *testing.T) {
 				for _, site := range s.at("A1", "B1", "C1", "D1") {
 					site.members[0].receive("D2", &wire.Envelope{Request: &wire.Request{Vouch: true}})
 				}
-				s.awaitMoment(5*time.Second, "a recovery election", func() bool { return s.identity("A1").Floor == status.Term+2 })
-				rival(status.Term+2-termsBehind, "C1", "D1")
+				s.awaitMoment(5*time.Second, "a recovery election", func() bool { return s.identity("A1").Floor >= status.Term+2 })
+				rival(s.identity("A1").Floor-termsBehind, "C1", "D1")
 				s.awaitLeader(time.Second)
 			})
 		})

@@ -19,6 +19,8 @@ const (
 	// are being deleted.
 	corruptSuffix = ".corrupt"
 	discardSuffix = ".discard"
+	// forkedSuffix names those of a replica that had applied other entries than its group.
+	forkedSuffix = ".forked"
 )
 
 func (h *Host) savedGroups() ([]group.ID, error) {
@@ -90,4 +92,30 @@ func (h *Host) pruneDamaged(id group.ID) (err error) {
 func (h *Host) discard(id group.ID) error {
 	doomed := h.replicaDir(id) + discardSuffix
 	return errors.Join(os.RemoveAll(doomed), h.renameWhenSpace(id, doomed), os.RemoveAll(doomed))
+}
+
+// keepFiles moves a replica's files to a new folder at the top of the data directory, which only an operator deletes.
+func (r *runner) keepFiles(suffix, why string) error {
+	h := r.host
+	var aside string
+	err := h.resources.disk.WhenSpace(func() (err error) {
+		aside, err = os.MkdirTemp(h.DataDir, keptPattern(r.id, suffix))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.log.Warn(why, "kept_in", aside)
+	return errors.Join(os.Remove(aside), h.renameWhenSpace(r.id, aside))
+}
+
+func keptPattern(id group.ID, suffix string) string { return id.String() + "-*" + suffix }
+
+func (r *runner) setAsideForked() error {
+	return r.keepFiles(forkedSuffix, "the group has lost writes that this replica had applied; it will catch up from its group instead")
+}
+
+func (h *Host) keepsFork(id group.ID) bool {
+	kept, _ := fs.Glob(os.DirFS(h.DataDir), keptPattern(id, forkedSuffix)) // The pattern is well formed.
+	return len(kept) > 0
 }

@@ -10,12 +10,41 @@ import (
 	"syscall"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/replica/lineage"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/store"
 )
 
 // markPlaceFile, among a replica's files, says in which boot it last started and where it then kept its mark.
 const markPlaceFile = "mark-place"
+
+// ownerDir, in a mark_dir, holds an empty file with the name of the node whose marks lie beside it.
+const ownerDir = "owner"
+
+// CheckMarks refuses a place for the marks from which they could go back with the data.
+func CheckMarks(markDir, durableMarkDir, dataDir string) error {
+	if durableMarkDir != "" {
+		return CheckDurableMarks(durableMarkDir, dataDir)
+	}
+	marks := nearestFolder(markDir)
+	if onDisk(marks) {
+		return fmt.Errorf("mark_dir %s is not in memory: a restored volume would bring its old marks along and pass for current. Name a folder of a tmpfs, such as /dev/shm or /run", markDir)
+	}
+	data, _ := filepath.EvalSymlinks(dataDir) // Nothing is inside a folder that does not exist.
+	if within, err := filepath.Rel(data, marks); err == nil && filepath.IsLocal(within) {
+		return errors.New("mark_dir leads into data_dir: a restored disk would bring its old marks along and pass for current")
+	}
+	return nil
+}
+
+// nearestFolder follows links to a folder or, if it has yet to be made, to the one that will hold it.
+func nearestFolder(dir string) string {
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if found, err := filepath.EvalSymlinks(dir); err == nil {
+			return found
+		}
+	}
+	return dir
+}
 
 // CheckDurableMarks refuses a folder for them that an image of the data's device would take along. So
 // is the mount point of a device that is not mounted, as a rule, which is why the folder must exist.
@@ -27,12 +56,7 @@ func CheckDurableMarks(dir, dataDir string) error {
 	if err != nil {
 		return fmt.Errorf("durable_mark_dir: %w: mount its device, and create the folder", err)
 	}
-	data, err := os.Stat(dataDir)
-	// Before the node is formatted, the folder that will hold its data stands in.
-	for errors.Is(err, os.ErrNotExist) && dataDir != filepath.Dir(dataDir) {
-		dataDir = filepath.Dir(dataDir)
-		data, err = os.Stat(dataDir)
-	}
+	data, err := os.Stat(nearestFolder(dataDir))
 	switch {
 	case err != nil:
 		return err
@@ -44,23 +68,34 @@ func CheckDurableMarks(dir, dataDir string) error {
 	return nil
 }
 
+func (h *Host) markOwner() string { return h.ClusterID + "." + h.Site }
+
+// claimMarkDir returns a folder that no other node keeps marks in. The first to come has mark_dir itself, which is where
+// release 0.6.0 looks. Any other has one of its own within that.
+func claimMarkDir(dir, owner string) string {
+	inner, claim := filepath.Join(dir, owner), filepath.Join(dir, ownerDir, owner)
+	if datadir.MakePrivate(dir) != nil {
+		// The store will keep no marks there, and says why.
+		return dir
+	}
+	if _, err := os.Stat(inner); err == nil {
+		return inner
+	}
+	if os.Mkdir(filepath.Dir(claim), 0o700) == nil {
+		_ = os.WriteFile(claim, nil, 0o600) // Without it the inner folder serves.
+	}
+	if _, err := os.Stat(claim); err != nil {
+		return inner
+	}
+	return dir
+}
+
 func (h *Host) markFile(id group.ID) string {
 	dir := h.MarkDir
 	if h.DurableMarkDir != "" {
-		dir = filepath.Join(h.DurableMarkDir, h.ClusterID+"."+h.Site)
+		dir = filepath.Join(h.DurableMarkDir, h.markOwner())
 	}
 	return filepath.Join(dir, strconv.FormatUint(uint64(id), 10))
-}
-
-// exposures is asked at every message, so it writes only when there is news. Proofs are counted first and read last.
-// A replica that saw only the disk exposed would take its own proof to clear it.
-func (h *Host) exposures(more lineage.Exposures) lineage.Exposures {
-	if more != (lineage.Exposures{}) {
-		h.exposedProofs.Add(more.Proofs)
-		h.exposedDisks.Add(more.Disks)
-	}
-	disks := h.exposedDisks.Load()
-	return lineage.Exposures{Disks: disks, Proofs: h.exposedProofs.Load()}
 }
 
 // noteMarkPlace finds out whether the replica's marks go with its process. That shows in a start without proof, in

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/store"
+	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/halt"
 )
@@ -32,7 +33,7 @@ func (r *runner) open() (*store.Store, error) {
 		return nil, err
 	}
 	disk, err := store.Open(store.Config{
-		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), DurableMark: h.DurableMarkDir != "", Logger: r.log, Finished: r.do, Failed: r.fail,
+		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), MarkOwner: h.markOwner(), DurableMark: h.DurableMarkDir != "", Logger: r.log, Finished: r.do, Failed: r.fail,
 		Shared: h.resources.disk, SavePast: r.savePast, ReplayBytes: h.resources.replayBytes, PostscriptAfter: postscriptAfter,
 	})
 	if err != nil {
@@ -46,6 +47,8 @@ func (r *runner) open() (*store.Store, error) {
 		return nil, errors.Join(err, disk.Close())
 	}
 	r.noteMarkPlace(disk)
+	r.continuous = disk.Proven() || disk.Unused()
+	r.keepsFork = h.keepsFork(r.id)
 	r.probation = r.newProbation()
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
@@ -55,7 +58,8 @@ func (r *runner) open() (*store.Store, error) {
 		WallTime: func() int64 { return time.Now().UnixMilli() },
 		TTL:      func() time.Duration { return h.Topology().Settings.SessionTTL() },
 		Allow:    r.tenant.allow, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
-		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: h.exposures, Drained: h.Drained, FleetFormat: h.Format,
+		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: r.exposures, Drained: h.Drained, FleetFormat: h.Format,
+		MachineID: machineID(), LeastWriteBytes: wal.LeastAppendBytes,
 	}
 	if r.id.IsCell() {
 		r.core, err = cell.New(config, h.now())
@@ -80,6 +84,9 @@ func (r *runner) committed() (term, index uint64) {
 
 // close leaves the replica's files, sets them aside or deletes them.
 func (r *runner) close(disk *store.Store) error {
+	if r.core.Forked() {
+		return errors.Join(disk.Close(), r.setAsideForked())
+	}
 	unconfirmed := r.stamp.Unconfirmed
 	if r.discard && !unconfirmed {
 		if err := r.host.resources.disk.WhenSpace(func() error { return r.host.writeTombstone(r.id, r.tombstone) }); err != nil {

@@ -1,9 +1,6 @@
 package host
 
 import (
-	"errors"
-	"os"
-
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/probation"
 	"example.com/kestrel/internal/disk/datadir"
@@ -71,15 +68,8 @@ func (h *Host) leastVoters(id group.ID) int {
 
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.
 func (r *runner) setAsideUnconfirmed() error {
-	h := r.host
-	var aside string
-	err := h.resources.disk.WhenSpace(func() (err error) {
-		aside, err = os.MkdirTemp(h.DataDir, r.id.String()+"-*"+unconfirmedSuffix)
-		return err
-	})
-	if err != nil {
+	if err := r.host.removeTombstones(r.id, ""); err != nil {
 		return err
 	}
-	r.log.Warn("nothing shows that the replica's files are this cluster's; it will catch up from its group instead", "kept_in", aside)
-	return errors.Join(os.Remove(aside), h.removeTombstones(r.id, ""), h.renameWhenSpace(r.id, aside))
+	return r.keepFiles(unconfirmedSuffix, "nothing shows that the replica's files are this cluster's; it will catch up from its group instead")
 }

@@ -11,18 +11,6 @@ import (
 //
 // Say that D heard C apply entry 90, and C comes back with a log that ends at 70. Nobody may then vouch for C. With a log that ends
 // at 90 it may still lack entry 91, which it saved while D was away. So the marks expose disks, and prove none.
-//
-// A node's replicas share its disk and its memory, so what exposes one exposes all, though their own peers have seen nothing.
-
-// Exposures counts how often a node's disk was found to have gone back since its process began, and how often with its proofs.
-type Exposures struct{ Disks, Proofs uint64 }
-
-// Add adds to the count, and returns the total.
-func (e *Exposures) Add(more Exposures) Exposures {
-	e.Disks += more.Disks
-	e.Proofs += more.Proofs
-	return *e
-}
 
 // HighWater is nil for a site that has not been heard to apply anything.
 func (e *Evidence) HighWater(site string) *wire.HighWater {
@@ -49,42 +37,8 @@ func (e *Evidence) RaiseHighWater(site string, run *wire.Run, said *wire.Heartbe
 	e.unsaved = true
 }
 
-// Unsaved reports whether a mark has been raised since the last call of Saving.
+// Unsaved reports whether a mark or the machine has changed since the last call of Saving.
 func (e *Evidence) Unsaved() bool { return e.unsaved }
 
 // Saving says that the identity is being written.
-func (e *Evidence) Saving() { e.unsaved = false }
-
-// Expose takes a peer's mark that the replica's log falls short of, and reports whether that is news. If this very
-// run has applied what it lacks, its proof has gone back with its disk, as in a machine that is restored with its
-// memory. What another run has applied says nothing against a replica that is proven.
-func (e *Evidence) Expose(mark *wire.HighWater, proven bool) bool {
-	found := Exposures{Disks: 1}
-	if mark.Lineage == e.identity.Lineage {
-		found.Proofs = 1
-	} else if e.wentBack || proven {
-		return false
-	}
-	e.exposures(found)
-	return true
-}
-
-// StartEmpty says that the replica has no state, so that earlier exposures of the node's disk do not concern it.
-func (e *Evidence) StartEmpty() { e.heeded.Disks = e.exposures(Exposures{}).Disks }
-
-// HeedExposures takes what any of the node's replicas has found, and reports whether this run's proof is in doubt.
-func (e *Evidence) HeedExposures(proven func() bool) (doubted bool) {
-	total := e.exposures(Exposures{})
-	doubted = total.Proofs > e.heeded.Proofs
-	if total.Disks > e.heeded.Disks {
-		e.wentBack = true
-	}
-	e.heeded.Disks = total.Disks
-	if e.wentBack && !doubted && proven() {
-		e.wentBack = false
-	}
-	return doubted
-}
-
-// WentBack is true from an exposure of the node's disk until the replica is proven again.
-func (e *Evidence) WentBack() bool { return e.wentBack }
+func (e *Evidence) Saving() { e.unsaved, e.urgent = false, false }

@@ -84,3 +84,53 @@ func TestWhatExposesOneReplicaExposesAllOfItsNode(t *testing.T) {
 	other.Begin(8, 2000)
 	require.False(t, other.HeedExposures(proven))
 }
+
+func TestAnExposureOutlastsARestartUntilTheReplicaHasVoted(t *testing.T) {
+	unproven := func() bool { return false }
+	for _, heededBefore := range []bool{false, true} {
+		node := new(Exposures)
+		first, other := started("a", node), started("a", node)
+		first.Disprove()
+		if heededBefore {
+			other.HeedExposures(unproven)
+			// Its own identity is enough by now.
+			node = new(Exposures)
+		}
+		other = New("a", other.identity, node.Add)
+		other.HeedExposures(unproven)
+		require.True(t, other.WentBack())
+		other.HeedExposures(func() bool { return true })
+		other = New("a", other.identity, node.Add)
+		other.HeedExposures(unproven)
+		require.False(t, other.WentBack())
+	}
+}
+
+func TestADiskIsSuspectInAnotherMachineUntilItHasVoted(t *testing.T) {
+	e := started("a", new(Exposures))
+	e.StartIn(1, false, false)
+	e.StartIn(2, true, true)
+	require.Zero(t, e.identity.Suspicion)
+	for range 2 {
+		e.StartIn(3, false, false)
+		require.Equal(t, wire.Suspicion_OTHER_MACHINE, e.identity.Suspicion)
+	}
+	e.HeedExposures(func() bool { return true })
+	require.Zero(t, e.identity.Suspicion)
+}
+
+func TestOfTwoUnnumberedRunsTheOneLearnedFirstStands(t *testing.T) {
+	for _, stray := range []uint64{4, 6} {
+		peer := started("a", new(Exposures))
+		peer.Learn(runOf("b", 0, 5))
+		peer.Learn(runOf("b", 0, stray))
+		require.True(t, peer.Superseded("b", runOf("b", 0, stray)))
+		require.False(t, peer.Superseded("b", runOf("b", 0, 5)))
+
+		left := New("b", &wire.Identity{Lineage: stray}, new(Exposures).Add)
+		left.Learn(left.Own())
+		left.Learn(peer.Latest("b"))
+		left.Learn(left.Own())
+		require.True(t, left.Superseded("b", left.Own()))
+	}
+}

@@ -2,14 +2,14 @@
 //
 // # Guarantees
 //
-// Of two runs of a site, every replica takes the same one to be the later. Once it has learned of that one, the other is
+// Of two numbered runs of a site, every replica takes the same one to be the later. Once it has learned of that one, the other is
 // superseded for as long as the site is its peer. A new run comes after every run of its own site that the replica knows.
 //
 // A high-water mark falls only when the site has caught up in another run. The marks expose disks, and prove none.
 //
 // # What is saved
 //
-// Runs and marks are part of the replica's identity, which goes with each write to the log. Their lists are replaced
+// Runs, marks and all that speaks against the replica's own disk are part of the replica's identity, which goes with each write to the log. Their lists are replaced
 // and never changed, so a write that is under way keeps what it was given.
 package lineage
 
@@ -49,13 +49,16 @@ type Evidence struct {
 	peers     []uint64
 	identity  *wire.Identity
 	exposures func(more Exposures) Exposures
-	// heeded has the exposures of the disk that the replica has noted, and those of proofs that came before its run.
-	heeded            Exposures
-	wentBack, unsaved bool
+	// unsaved is set when a mark or the machine is new, and urgent when what speaks against the disk has changed.
+	unsaved, urgent bool
 }
 
 // New takes the identity as the disk had it. exposures adds to the count that the node's replicas share, and returns the total.
 func New(site string, identity *wire.Identity, exposures func(more Exposures) Exposures) *Evidence {
+	// The node may have lost its count.
+	total := exposures(Exposures{})
+	identity.HeededDisks = min(identity.HeededDisks, total.Disks)
+	identity.HeededProofs = min(identity.HeededProofs, total.Proofs)
 	return &Evidence{site: site, identity: identity, exposures: exposures}
 }
 
@@ -87,7 +90,14 @@ func (e *Evidence) latest(site uint64) *wire.Run {
 
 // Superseded reports whether the replica knows the name of a later run of the site. Any is later than nil.
 func (e *Evidence) Superseded(site string, run *wire.Run) bool {
-	return compareRuns(run, e.Latest(site)) < 0
+	latest := e.Latest(site)
+	return unordered(run, latest) || compareRuns(run, latest) < 0
+}
+
+// unordered reports whether two runs both began before release 0.6.0, which numbered none. The one that a replica has learned first
+// then stands: it has had its vote since the upgrade, and the other is on a machine that the site had left by then.
+func unordered(a, b *wire.Run) bool {
+	return a != nil && b != nil && a.Born == 0 && b.Born == 0 && a.Lineage != b.Lineage
 }
 
 // Begin starts another run, under a random number. The date only saves a second try, by making it likely
@@ -96,12 +106,18 @@ func (e *Evidence) Begin(number uint64, unixMs int64) {
 	born := max(e.identity.Born, e.Latest(e.site).GetBorn()) + 1
 	e.identity.Born = max(born, uint64(max(unixMs, 0)))
 	e.identity.Lineage = number
-	e.heeded.Proofs = e.exposures(Exposures{}).Proofs
+	e.identity.HeededProofs = e.exposures(Exposures{}).Proofs
 }
 
 // Learn takes a run that is named, and reports whether it is later than any known of its site. The next write saves it.
 func (e *Evidence) Learn(run *wire.Run) bool {
-	if compareRuns(run, e.latest(run.GetSite())) <= 0 {
+	latest := e.latest(run.GetSite())
+	later := compareRuns(run, latest) > 0
+	if unordered(run, latest) {
+		// A peer that has learned the other first ignores this replica until it has begun again.
+		later = IsOf(run, e.site) && latest.Lineage == e.identity.Lineage
+	}
+	if !later {
 		return false
 	}
 	e.identity.Runs = slices.DeleteFunc(slices.Clone(e.identity.Runs), func(old *wire.Run) bool { return old.Site == run.Site })

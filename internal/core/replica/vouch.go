@@ -1,0 +1,41 @@
+package replica
+
+import "example.com/kestrel/internal/wire"
+
+// An operator's word may be wrong, and the group then goes on without entries that it had committed. Their terms and
+// fences must not be used again. So terms are grouped into eras, and a word counts only once its replica has pledged to a
+// recovery election that leaps to the next era. Every later entry is of that era, whoever leads, and raises the fences by itself.
+//
+// Say that B and C commit fence 2 in term 5, while A is away in term 3. C returns on an image from term 3, and is vouched for.
+// A and C go on in term 2^32, with fences far above 2. When B returns, no entry of theirs can pass for one of its own.
+const eraShift = 32
+
+// Fenced is a Machine that hands out numbers which must never repeat.
+type Fenced interface {
+	// SetEra gives that of the next command. If it has risen, commands that were applied before may be missing from the state.
+	SetEra(era uint64)
+}
+
+// EraOf is the era that a term belongs to.
+func EraOf(term uint64) uint64 { return term >> eraShift }
+
+func nextEra(term uint64) uint64 { return (EraOf(term) + 1) << eraShift }
+
+// vouch takes an operator's word for the disk. That lasts until the replica stops or votes again.
+func (r *Replica) vouch(forced bool) {
+	if r.trust() == wire.Trust_UNPROVEN && (forced || r.identity.Suspicion == wire.Suspicion_NO_SUSPICION) {
+		r.vouched, r.leapt = true, false
+		r.Logger.Warn("an operator vouches that the disk is current")
+	}
+}
+
+func (r *Replica) awaitsLeap() bool { return r.vouched && !r.leapt }
+
+// pledgedTrust withholds a word that the candidate had not heard of. One of release 0.6.0 never leaps.
+func (r *Replica) pledgedTrust() wire.Trust {
+	trust := r.trust()
+	if trust == wire.Trust_VOUCHED && r.awaitsLeap() && r.FleetFormat() >= Format070 {
+		return wire.Trust_UNPROVEN
+	}
+	return trust
+}
