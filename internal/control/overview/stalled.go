@@ -12,7 +12,7 @@ import (
 // explainStalls names what would restart the groups whose voters cannot prove their disks current, and keeps one
 // that is doing without a voter from passing for healthy.
 func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
-	var unproven, forgetful, hopeless, disputed, unmarked, forked, broken, moved stall
+	var unproven, forgetful, hopeless, disputed, unmarked, forked, broken, moved, lone stall
 	for i, g := range groups {
 		described := status.Groups[i]
 		if len(described.Voters) < len(g.Desired) {
@@ -48,6 +48,8 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 			disputed.add(described.Name, with((*wire.ReplicaStatus).GetDisputed), nil)
 		case described.Leader == "" && len(away) == 0 && 2*len(behind) > voters:
 			hopeless.add(described.Name, behind, nil)
+		case described.Leader == "" && voters == 1 && len(doubted) == 1:
+			lone.add(described.Name, doubted, nil)
 		case described.Leader != "" || len(away) == 0 || voters-len(away) < majority(described) || 2*len(current) >= voters:
 		case 2*(len(current)+len(doubted)) >= voters:
 			unproven.add(described.Name, doubted, away)
@@ -78,6 +80,10 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 		degrade(status, fmt.Sprintf("%s stopped because voters rebooted while others were away, and cannot prove their disks current (%s). "+
 			"Bring back %s or, if the rebooted disks were not replaced or restored, run: kestrel admin vouch %s",
 			Count(len(unproven.groups), "group"), list(unproven.groups), list(unproven.away), strings.Join(unproven.sites, " ")))
+	}
+	if len(lone.groups) > 0 {
+		degrade(status, fmt.Sprintf("The only voter of %s has rebooted, and waits to hear whether it still is one. If another site stays away, "+
+			"and this disk was not replaced or restored, run: kestrel admin vouch %s", list(lone.groups), strings.Join(lone.sites, " ")))
 	}
 	const needsForce = "A vouch needs --force, because %s."
 	if len(broken.sites) > 0 {

@@ -80,13 +80,13 @@ func (l laterLog) Open() Saved {
 
 func TestADiskOfALaterFormatIsLeftUntouched(t *testing.T) {
 	l := newLoner(t)
-	require.EqualValues(t, CurrentFormat, l.checkpoint.Format)
+	require.EqualValues(t, BaseFormat, l.checkpoint.Format)
 	config := l.core.Config
 	config.Disk = laterLog{l}
 	_, err := New(config, bulky{}, 0)
 	require.ErrorIs(t, err, ErrNewerFormat)
 
-	l.checkpoint.Format++
+	l.checkpoint.Format = uint32(CurrentFormat + 1)
 	_, err = New(l.core.Config, bulky{}, 0)
 	require.ErrorIs(t, err, ErrNewerFormat)
 	require.Empty(t, l.logged)

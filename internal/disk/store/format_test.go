@@ -147,7 +147,7 @@ func testFolderOpens(t *testing.T, release string) {
 	require.Empty(t, setAside)
 
 	// Each release refuses a folder with such a name that it does not know.
-	require.FileExists(t, filepath.Join(site.DataDir, fmt.Sprint("replicas-v1.log-format-", replica.CurrentFormat)),
+	require.FileExists(t, filepath.Join(site.DataDir, fmt.Sprint("replicas-v1.log-format-", replica.BaseFormat)),
 		"an older release would open the folder, and misread its new entries")
 }
 

@@ -48,6 +48,7 @@ func (r *runner) open() (*store.Store, error) {
 	}
 	r.noteMarkPlace(disk)
 	r.continuous = disk.Proven() || disk.Unused()
+	r.loadAlone()
 	r.keepsFork = h.keepsFork(r.id)
 	r.probation = r.newProbation()
 	var seed [32]byte
