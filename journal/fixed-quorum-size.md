@@ -47,6 +47,7 @@ Its disk equals an image from just before a growth, until it leads on its mark u
 
 **Left:** a whole machine from before the growth brings its old files too, and only revoking its certificate stops it. In a cluster of two sites whose voter moved under an earlier
 release, the image of the former voter still serves alone. It no longer even asks the other site first.
+Release 0.7.0 [stops the first](bugs/machine-from-before-growth-serves.md) once it is reached, and [has the second wait](bugs/former-only-voter-serves-alone.md).
 
 ## Tests that changed
 

@@ -1,7 +1,7 @@
 # What no recovery protocol can do
 
-Four failures were candidates for a fix and turned out to have none. Each argument finds two histories that the deciding machines cannot tell apart,
-in which the promises demand opposite things. A model-made study gave them in outline; they were worked through again here, with the limit of each.
+Five failures were candidates for a fix and turned out to have none. Each argument finds two histories that the deciding machines cannot tell apart,
+in which the promises demand opposite things. A model-made study gave the first four in outline; they were worked through again here, with the limit of each.
 [The promises](../docs/promises.md#what-the-promises-assume) state the assumptions that follow.
 
 Throughout, A to E are the voters, any three may commit, and promises 1 and 2 may use no clock.
@@ -45,3 +45,16 @@ Every bit inside C, D and E is the same. Only the hypervisor knows, and could sa
 
 **Limit:** the study took this to cover every such restore. It covers only those where D and E heard nothing from C since the image. If either saw C apply
 a later entry, its [high-water mark](bugs/vouch-accepts-disk-known-old.md) now makes C give up its vote. That narrows the hole and does not close it.
+
+## A wrong vouch
+
+The two histories of [the crashed disk](#a-crashed-disk-that-nobody-can-prove) stay equal if an operator vouches for C in both. The command exists to restart the first, so it restarts the second, and that loses the write.
+`media/vouch-accepts-recent-image` is the second, and its control the first.
+
+In the first an owner's lease goes on. So it does in the second, although the lost entries may have ended it, and it writes again under a fence that is older than a lost grant's.
+Only ending every lease at every vouch would avoid that. We kept the leases, since a true vouch promises to lose nothing.
+
+[New fences can be kept above the lost ones](bugs/vouch-accepts-recent-image.md), because the first history does not mind a gap. That fails if the image is from before an earlier vouch of which no present voter has heard.
+Both recoveries then have the same input, and so the same fences, [as two restores would](fences-across-restores.md).
+
+**Limit:** all of this needs a word that is false. Without one the group waits, and with [durable marks](durable-marks.md) nobody is asked.
