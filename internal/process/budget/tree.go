@@ -27,9 +27,11 @@ type Tree struct {
 	mu   sync.Mutex
 	size int64
 	root branch
-	// waiting lists the leaves that have a queue, the one served longest ago first.
+	// waiting lists the leaves that have a queue.
 	waiting []*branch
-	parked  map[*Claim]struct{}
+	// turns counts the times that a branch has gone behind its siblings.
+	turns  uint64
+	parked map[*Claim]struct{}
 }
 
 type branch struct {
@@ -39,6 +41,9 @@ type branch struct {
 	// users counts the claims below, granted or not. A branch without any is dropped.
 	users int
 	used  int64
+	// turn is when the branch was made, or last had a claim granted or evicted. The lowest among siblings is served first.
+	turn  uint64
+	depth int
 	// Only a leaf uses the rest. active is the part of held that is not parked.
 	active int64
 	// bookedUntil is when the work that Book was told of will have been done.
@@ -177,7 +182,8 @@ func (t *Tree) open(ask Ask) *Claim {
 			b.children = map[string]*branch{}
 		}
 		if b.children[name] == nil {
-			b.children[name] = &branch{name: name, parent: b}
+			t.turns++
+			b.children[name] = &branch{name: name, parent: b, turn: t.turns, depth: b.depth + 1}
 		}
 		b = b.children[name]
 		b.users++
@@ -205,46 +211,70 @@ func (t *Tree) available(b *branch) int64 {
 	return (treeGreed*t.available(b.parent) - b.used) / (treeGreed + 1)
 }
 
-// grant serves an owner that holds nothing whatever it needs while its parent has any room, since a
+// fits allows an owner that holds nothing whatever it needs while its parent has any room, since a
 // value may be larger than its whole share.
-func (t *Tree) grant(c *Claim) bool {
+func (t *Tree) fits(c *Claim) bool {
 	leaf, ask := c.leaf, c.ask
-	available := t.available(leaf)
-	if ask.Least > available && (leaf.used > 0 || ask.Least > SmallBytes && t.available(leaf.parent) <= 0) {
+	if ask.Window > 0 && leaf.active > 0 && leaf.active+ask.Least > ask.Window {
 		return false
 	}
+	return ask.Least <= t.available(leaf) || leaf.used == 0 && (ask.Least <= SmallBytes || t.available(leaf.parent) > 0)
+}
+
+func (t *Tree) grant(c *Claim) bool {
+	if !t.fits(c) {
+		return false
+	}
+	leaf, ask := c.leaf, c.ask
 	// Only the first half of a share or window goes in large helpings, so that many small ones always fit.
-	helping := min(ask.Most, (available-leaf.used)/2)
+	helping := min(ask.Most, (t.available(leaf)-leaf.used)/2)
 	if ask.Window > 0 {
-		if leaf.active > 0 && leaf.active+ask.Least > ask.Window {
-			return false
-		}
 		helping = min(helping, ask.Window/2-leaf.active)
 	}
 	c.resize(max(ask.Least, helping))
+	t.endTurn(leaf)
 	return true
 }
 
-// serve grants one claim of each waiting owner in turn, until none fits.
+// endTurn puts an owner behind its siblings, and likewise each branch around it.
+func (t *Tree) endTurn(leaf *branch) {
+	t.turns++
+	for b := leaf; b != nil; b = b.parent {
+		b.turn = t.turns
+	}
+}
+
+// before goes by the turns of the branches at which two owners' paths part. So an identity with sixty
+// waiting connections gets no more turns than one with a single connection.
+func (b *branch) before(other *branch) bool {
+	for b.parent != other.parent {
+		if b.depth > other.depth {
+			b = b.parent
+		} else {
+			other = other.parent
+		}
+	}
+	return b.turn < other.turn
+}
+
+// serve grants the waiting claims in turn, until none fits.
 func (t *Tree) serve() {
-	for again := true; again && len(t.waiting) > 0; {
-		var served []*branch
+	for {
+		var next *branch
 		t.waiting = slices.DeleteFunc(t.waiting, func(leaf *branch) bool {
 			for leaf.queue.Len() > 0 && leaf.queue.Front().released {
 				leaf.queue.PopFront()
 			}
-			if leaf.queue.Len() > 0 && !t.grant(leaf.queue.Front()) {
-				return false
+			if leaf.queue.Len() > 0 && (next == nil || leaf.before(next)) && t.fits(leaf.queue.Front()) {
+				next = leaf
 			}
-			if leaf.queue.Len() > 0 {
-				close(leaf.queue.PopFront().granted)
-			}
-			if leaf.queue.Len() > 0 {
-				served = append(served, leaf)
-			}
-			return true
+			return leaf.queue.Len() == 0
 		})
-		t.waiting, again = append(t.waiting, served...), len(served) > 0
+		if next == nil {
+			return
+		}
+		t.grant(next.queue.Front())
+		close(next.queue.PopFront().granted)
 	}
 }
 
@@ -261,6 +291,7 @@ func (t *Tree) inTheWay(starved *Claim) (evictions []func()) {
 			if time.Since(c.parkedAt) >= evictAfter && c.leaf.within(around) {
 				evictions = append(evictions, c.evict)
 				delete(t.parked, c)
+				t.endTurn(c.leaf)
 			}
 		}
 	}

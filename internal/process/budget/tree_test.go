@@ -112,3 +112,21 @@ func TestOnlyACrowdsWorkIsBooked(t *testing.T) {
 		require.Equal(t, time.Second, crowd[0].Book(time.Second, 2), "idle time is not saved up")
 	})
 }
+
+func TestIdentitiesTakeTurnsHoweverManyOwnersEachHasWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tree := NewTree(mib)
+		for i := range 60 {
+			go func() {
+				if c, err := tree.Take(t.Context(), Ask{Path: []string{"cell", "paused", fmt.Sprint(i)}, Least: 2 * mib}); err == nil {
+					c.Park(2*mib, c.Release)
+				}
+			}()
+		}
+		time.Sleep(evictAfter / 2)
+		began := time.Now()
+		_, err := tree.Take(t.Context(), ask("cell", "other", "feed"))
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(began), evictAfter)
+	})
+}
