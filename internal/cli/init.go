@@ -55,6 +55,7 @@ func initCommand() *cobra.Command {
 				return usagef("two sites would have one voter, whose loss loses every record: list one site, or three or more")
 			}
 			if forRestore {
+				options.KeepsDataDirs = !command.Flags().Changed("data-root")
 				return initForRestore(out, dir, fleet, options)
 			}
 			if err := dir.Init(fleet, options); errors.Is(err, fs.ErrExist) {

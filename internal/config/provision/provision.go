@@ -6,14 +6,15 @@
 //	founding.maps  the first groups and their voters
 //	sites/NAME/    all that one node needs: node.yaml, its identity and the topology
 //	former/ID/     the sites and founding maps of a cluster that a restore has replaced
+//	unfinished/    only while a cluster's files are being made
 package provision
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,7 +24,6 @@ import (
 
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/config/topology"
-	"example.com/kestrel/internal/config/yamlfile"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/disk/mapfile"
@@ -63,7 +63,9 @@ func (d Dir) Config(site string) string { return filepath.Join(d.Site(site), con
 type Options struct {
 	// DataRoot is the parent of the data directories, which are named after their sites.
 	DataRoot string
-	Lab      config.Lab
+	// KeepsDataDirs has the sites of a cluster that is replaced keep theirs instead.
+	KeepsDataDirs bool
+	Lab           config.Lab
 	// founding is set only for the sites that a cluster begins with.
 	founding string
 	// former is the files of the cluster that a restore replaces.
@@ -72,24 +74,51 @@ type Options struct {
 	Only func(topology.Site) bool
 }
 
-// Init creates a new cluster's files. It refuses a directory that already has an authority or sites.
+// Init creates a new cluster's files. It refuses a directory that already has an authority or sites, unless it was itself cut short there.
 func (d Dir) Init(fleet *topology.Topology, options Options) error {
 	return d.create(fleet, directory.Founding(fleet), options)
 }
 
 func (d Dir) create(fleet *topology.Topology, maps []*wire.Map, options Options) error {
-	if err := durable.MkdirAll(string(d)); err != nil {
+	replaces, begun, err := d.begun()
+	if err != nil {
 		return err
 	}
-	// Sites that are left from another authority would pass for this cluster's.
-	if err := durable.Mkdir(d.Site("")); err != nil {
+	if !begun || replaces != "" {
+		// Sites that are left from another authority would pass for this cluster's.
+		for _, path := range []string{d.Site(""), d.Authority()} {
+			if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+				return cmp.Or(err, fmt.Errorf("%s: %w", path, fs.ErrExist))
+			}
+		}
+		if err := d.begin(""); err != nil {
+			return err
+		}
+	}
+	if err := d.makeAuthority(fleet.Cluster); err != nil {
 		return err
 	}
-	authority, err := pki.NewAuthority(d.Authority(), fleet.Cluster, newClusterID())
+	authority, err := pki.OpenAuthority(d.Authority())
 	if err != nil {
 		return err
 	}
 	return d.found(authority, fleet, maps, options)
+}
+
+// makeAuthority has one appear whole, unless an earlier try has.
+func (d Dir) makeAuthority(cluster string) error {
+	if _, err := os.Stat(d.Authority()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	clusterID := newClusterID()
+	draft := filepath.Join(d.unfinished(), clusterID)
+	if _, err := pki.NewAuthority(draft, cluster, clusterID); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, d.Authority()); err != nil {
+		return err
+	}
+	return durable.Sync(string(d))
 }
 
 func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
@@ -101,17 +130,21 @@ func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (formerOperators []string, err error) {
 	maps := directory.Founding(fleet)
 	maps[0].AwaitsRestore = true
-	if _, err := os.Stat(d.Authority()); errors.Is(err, fs.ErrNotExist) {
+	replaces, begun, err := d.begun()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(d.Authority()); errors.Is(err, fs.ErrNotExist) || begun && replaces == "" {
 		return nil, d.create(fleet, maps, options)
 	}
 	authority, lock, err := d.lockAuthority()
 	if err != nil {
 		return nil, err
 	}
-	options.former = Dir(filepath.Join(string(d), "former", authority.ClusterID()))
-	err = d.setAside(string(options.former))
-	if err == nil {
-		err = authority.PassTo(newClusterID())
+	replaces = cmp.Or(replaces, authority.ClusterID())
+	options.former = Dir(filepath.Join(string(d), "former", replaces))
+	if replaces == authority.ClusterID() {
+		err = d.leaveCluster(authority, options.former)
 	}
 	if err := errors.Join(err, lock.Close()); err != nil {
 		return nil, err
@@ -126,6 +159,17 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (formerOp
 		formerOperators = append(formerOperators, Dir(filepath.Join(string(d), filepath.Dir(path))).Operator())
 	}
 	return formerOperators, d.found(authority, fleet, maps, options)
+}
+
+// leaveCluster frees the authority and the directory for the next one.
+func (d Dir) leaveCluster(authority *pki.Authority, former Dir) error {
+	if err := d.begin(authority.ClusterID()); err != nil {
+		return err
+	}
+	if err := d.setAside(string(former)); err != nil {
+		return err
+	}
+	return authority.PassTo(newClusterID())
 }
 
 // setAside keeps a cluster's files. The founding maps go first, so that what is left is no cluster.
@@ -167,7 +211,7 @@ func (d Dir) copyOperator(former Dir) error {
 }
 
 func (d Dir) found(authority *pki.Authority, fleet *topology.Topology, maps []*wire.Map, options Options) error {
-	if _, err := os.Stat(d.Operator()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(pki.FilesIn(d.Operator()).Cert); errors.Is(err, fs.ErrNotExist) {
 		operator := auth.Identity{Role: auth.RoleOperator, Name: "admin"}
 		if _, err := authority.Issue(d.Operator(), operator, nil, pki.DefaultLifetime); err != nil {
 			return err
@@ -177,11 +221,7 @@ func (d Dir) found(authority *pki.Authority, fleet *topology.Topology, maps []*w
 	if _, err := d.update(fleet, options); err != nil {
 		return err
 	}
-	// The founding maps come last, and so show that the cluster's files are whole.
-	if err := mapfile.Write(d.founding(), authority.ClusterID(), maps...); err != nil {
-		return err
-	}
-	return d.share(d.founding())
+	return d.finish(func(path string) error { return mapfile.Write(path, authority.ClusterID(), maps...) })
 }
 
 func (d Dir) founding() string { return filepath.Join(string(d), foundingFile) }
@@ -265,83 +305,4 @@ func (d Dir) writeTopology(fleet *topology.Topology) error {
 		}
 	}
 	return durable.WriteFile(d.Topology(), data, 0o644)
-}
-
-func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Options) error {
-	id := auth.Identity{Role: auth.RoleNode, Name: site.Name}
-	hosts := clientHosts(site)
-	if options.former != "" {
-		kept, err := d.keptHosts(site.Name, options.former.Site(site.Name))
-		if err != nil {
-			return err
-		}
-		hosts = append(hosts, kept...)
-	}
-	if _, err := authority.Issue(d.Site(site.Name), id, hosts, pki.DefaultLifetime); err != nil {
-		return err
-	}
-	data, err := yamlfile.Encode(config.Config{
-		Version:   config.StampedVersion,
-		ClusterID: authority.ClusterID(),
-		Site:      site.Name,
-		Topology:  topologyFile,
-		Founding:  options.founding,
-		DataDir:   filepath.Join(options.DataRoot, site.Name),
-		TLS:       pki.FilesIn(""),
-		Lab:       options.Lab,
-	})
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(d.Config(site.Name), data, 0o644)
-}
-
-func clientHosts(site topology.Site) []string {
-	host, _, _ := net.SplitHostPort(site.Addr)
-	httpHost, _, _ := net.SplitHostPort(site.HTTPAddr)
-	return []string{host, httpHost}
-}
-
-// share puts a file into every site's directory as a hard link: thousands of copies of a large
-// topology would fill a disk, and a symbolic link would not survive being copied to the site.
-func (d Dir) share(path string) error {
-	sites, err := os.ReadDir(d.Site(""))
-	if err != nil {
-		return err
-	}
-	if path, err = filepath.Abs(path); err != nil {
-		return err
-	}
-	source, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	// The operator may have written the file, just now.
-	if err := errors.Join(durable.Sync(source), durable.Sync(filepath.Dir(source))); err != nil {
-		return err
-	}
-	var group errgroup.Group
-	group.SetLimit(parallelSites)
-	for _, site := range sites {
-		if site.IsDir() {
-			group.Go(func() error { return link(source, filepath.Join(d.Site(site.Name()), filepath.Base(path))) })
-		}
-	}
-	return group.Wait()
-}
-
-// link replaces target with a hard link to source, or with a copy where the file system has no links.
-func link(source, target string) error {
-	temporary := target + "." + rand.Text()
-	if err := os.Link(source, temporary); err != nil {
-		content, readErr := os.ReadFile(source)
-		if readErr != nil {
-			return errors.Join(err, readErr)
-		}
-		return durable.WriteFile(target, content, 0o644)
-	}
-	err := os.Rename(temporary, target)
-	// Renaming onto another link to the same file leaves both names.
-	os.Remove(temporary)
-	return errors.Join(err, durable.Sync(filepath.Dir(target)))
 }

@@ -1,8 +1,10 @@
 package provision
 
 import (
+	"crypto/x509"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +41,15 @@ func (d Dir) SwitchAuthority() (waiting []string, err error) {
 func (d Dir) RetireAuthority() (waiting []string, err error) {
 	err = d.changeAuthority(func(authority *pki.Authority) error {
 		if waiting, err = leftBehind(authority); err != nil || len(waiting) > 0 {
+			return err
+		}
+		// A switch that stopped half way has issued certificates that never reached their directories.
+		unswitched, err := d.unswitched(authority)
+		for _, dir := range slices.Sorted(maps.Keys(unswitched)) {
+			id, _ := pki.IdentityOf(unswitched[dir])
+			waiting = append(waiting, id.String())
+		}
+		if err != nil || len(waiting) > 0 {
 			return err
 		}
 		return authority.RetirePredecessor()
@@ -78,24 +89,19 @@ func (d Dir) shareTrust(authority *pki.Authority) error {
 
 func inForce(cert pki.Issued) bool { return !cert.Revoked && time.Now().Before(cert.NotAfter) }
 
-// reissue replaces each certificate in the directory that is in force and from the old authority.
-// The new one expires when it would have.
-func (d Dir) reissue(authority *pki.Authority) error {
+// unswitched returns, by directory, the certificates in force that are from the old authority, or lie beside the wrong key.
+func (d Dir) unswitched(authority *pki.Authority) (map[string]*x509.Certificate, error) {
 	issued, err := authority.List()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	outdated := map[string]bool{}
+	valid := map[string]bool{}
 	for _, cert := range issued {
-		outdated[pki.Serial(cert.Certificate)] = inForce(cert) && !authority.Signed(cert.Certificate)
+		valid[pki.Serial(cert.Certificate)] = inForce(cert)
 	}
 	sites, err := os.ReadDir(d.Site(""))
 	if err != nil {
-		return err
-	}
-	fleet, err := topology.Load(d.Topology())
-	if err != nil {
-		return err
+		return nil, err
 	}
 	dirs := []string{d.Operator()}
 	for _, site := range sites {
@@ -103,17 +109,36 @@ func (d Dir) reissue(authority *pki.Authority) error {
 			dirs = append(dirs, d.Site(site.Name()))
 		}
 	}
+	found := map[string]*x509.Certificate{}
+	for _, dir := range dirs {
+		certs, err := pki.ReadCertificates(filepath.Join(dir, pki.CertFile))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if valid[pki.Serial(certs[0])] && (!authority.Signed(certs[0]) || pki.HasOtherKey(dir, certs[0])) {
+			found[dir] = certs[0]
+		}
+	}
+	return found, nil
+}
+
+// reissue replaces those certificates. Each new one expires when the old would have.
+func (d Dir) reissue(authority *pki.Authority) error {
+	unswitched, err := d.unswitched(authority)
+	if err != nil {
+		return err
+	}
+	fleet, err := topology.Load(d.Topology())
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(parallelSites)
-	for _, dir := range dirs {
+	for dir, cert := range unswitched {
 		group.Go(func() error {
-			certs, err := pki.ReadCertificates(filepath.Join(dir, pki.CertFile))
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			} else if err != nil || !outdated[pki.Serial(certs[0])] {
-				return err
-			}
-			id, err := pki.IdentityOf(certs[0])
+			id, err := pki.IdentityOf(cert)
 			var hosts []string
 			if err == nil && id.Role == auth.RoleNode {
 				hosts, err = d.keptHosts(id.Name, dir)
@@ -122,7 +147,7 @@ func (d Dir) reissue(authority *pki.Authority) error {
 				hosts = append(hosts, clientHosts(site)...)
 			}
 			if err == nil {
-				_, err = authority.Issue(dir, id, hosts, time.Until(certs[0].NotAfter))
+				_, err = authority.Issue(dir, id, hosts, time.Until(cert.NotAfter))
 			}
 			return err
 		})

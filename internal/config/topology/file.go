@@ -36,9 +36,9 @@ type fileRegion struct {
 type fileSite struct {
 	Name     string `yaml:"name"`
 	Host     string `yaml:"host,omitempty"`
-	Addr     string `yaml:"addr"`
-	PeerAddr string `yaml:"peer_addr"`
-	HTTPAddr string `yaml:"http_addr"`
+	Addr     string `yaml:"addr,omitempty"`
+	PeerAddr string `yaml:"peer_addr,omitempty"`
+	HTTPAddr string `yaml:"http_addr,omitempty"`
 	Weight   uint32 `yaml:"weight,omitempty"`
 }
 
@@ -113,12 +113,18 @@ func (t *Topology) Marshal() ([]byte, error) {
 	for _, region := range t.Regions {
 		out := fileRegion{Name: region.Name, RoundTrips: region.RoundTrips}
 		for _, site := range region.Sites {
-			out.Sites = append(out.Sites, fileSite{
-				Name: site.Name, Addr: site.Addr, PeerAddr: site.PeerAddr, HTTPAddr: site.HTTPAddr,
-				Weight: site.Weight,
-			})
+			out.Sites = append(out.Sites, shortSite(site))
 		}
 		f.Regions = append(f.Regions, out)
 	}
 	return yamlfile.Encode(f)
+}
+
+// shortSite names a host with the usual ports only once, since every site's folder has the whole file.
+func shortSite(site Site) fileSite {
+	host, port, _ := net.SplitHostPort(site.Addr)
+	if host != "" && port == defaultPort && site.PeerAddr == net.JoinHostPort(host, defaultPeerPort) && site.HTTPAddr == net.JoinHostPort(host, defaultHTTPPort) {
+		return fileSite{Name: site.Name, Host: host, Weight: site.Weight}
+	}
+	return fileSite{Name: site.Name, Addr: site.Addr, PeerAddr: site.PeerAddr, HTTPAddr: site.HTTPAddr, Weight: site.Weight}
 }

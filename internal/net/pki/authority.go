@@ -162,11 +162,24 @@ func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	return cert, errors.Join(
-		a.WriteTrust(dir),
-		writeKey(filepath.Join(dir, KeyFile), key),
-		writeCertificates(filepath.Join(dir, CertFile), cert),
-	)
+	if err := a.WriteTrust(dir); err != nil {
+		return nil, err
+	}
+	if err := writeKey(filepath.Join(dir, KeyFile), key); err != nil {
+		return nil, err
+	}
+	// The certificate comes last, and so shows that the rest is there.
+	return cert, writeCertificates(filepath.Join(dir, CertFile), cert)
+}
+
+// HasOtherKey reports whether a directory has a key that is not a certificate's.
+func HasOtherKey(dir string, cert *x509.Certificate) bool {
+	key, err := readPEM(filepath.Join(dir, KeyFile))
+	if err != nil {
+		return false
+	}
+	_, err = tls.X509KeyPair(encodeBlock(certificateBlock, cert.Raw), key)
+	return err != nil
 }
 
 var everyNodesHosts = []string{nodeName, "localhost", "127.0.0.1", "::1"}
