@@ -554,9 +554,8 @@ type BackupHome struct {
 	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Says how many followed changes have been applied to the home. A restore resumes it only from the same edition.
 	Edition uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
-	// In a restore: the size of the home's keys, and of its values.
-	KeyBytes      uint64 `protobuf:"varint,7,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
-	ValueBytes    uint64 `protobuf:"varint,8,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
+	// In a restore: about the least that the home will take on a disk.
+	StoredBytes   uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,16 +632,9 @@ func (x *BackupHome) GetEdition() uint64 {
 	return 0
 }
 
-func (x *BackupHome) GetKeyBytes() uint64 {
+func (x *BackupHome) GetStoredBytes() uint64 {
 	if x != nil {
-		return x.KeyBytes
-	}
-	return 0
-}
-
-func (x *BackupHome) GetValueBytes() uint64 {
-	if x != nil {
-		return x.ValueBytes
+		return x.StoredBytes
 	}
 	return 0
 }
@@ -665,7 +657,9 @@ type BeginRestoreRequest struct {
 	// Later requests bring more homes of this restore.
 	More bool `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
 	// The backup's other homes. A cluster that awaits its restore adds those that it lacks, closed.
-	LeftOut       []*BackupHome `protobuf:"bytes,11,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut []*BackupHome `protobuf:"bytes,11,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// In a dry run: Intake.bytes of the request before.
+	EarlierBytes  map[uint64]uint64 `protobuf:"bytes,140,rep,name=earlier_bytes,json=earlierBytes,proto3" json:"earlier_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +750,13 @@ func (x *BeginRestoreRequest) GetLeftOut() []*BackupHome {
 	return nil
 }
 
+func (x *BeginRestoreRequest) GetEarlierBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.EarlierBytes
+	}
+	return nil
+}
+
 // Intake says which pages the cluster waits for.
 type Intake struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -792,6 +793,8 @@ type Intake struct {
 	SitesToWipe []string `protobuf:"bytes,17,rep,name=sites_to_wipe,json=sitesToWipe,proto3" json:"sites_to_wipe,omitempty"`
 	// The node tells the editions of a home apart, which those before 0.7.0 do not.
 	KnowsEditions bool `protobuf:"varint,140,opt,name=knows_editions,json=knowsEditions,proto3" json:"knows_editions,omitempty"`
+	// Of a dry run: what the requests so far would put in each cell.
+	Bytes         map[uint64]uint64 `protobuf:"bytes,141,rep,name=bytes,proto3" json:"bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +953,13 @@ func (x *Intake) GetKnowsEditions() bool {
 		return x.KnowsEditions
 	}
 	return false
+}
+
+func (x *Intake) GetBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
 }
 
 type RestorePageRequest struct {
@@ -1382,7 +1392,7 @@ type Intake_Home struct {
 
 func (x *Intake_Home) Reset() {
 	*x = Intake_Home{}
-	mi := &file_kestrel_v1_backup_proto_msgTypes[15]
+	mi := &file_kestrel_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1404,7 @@ func (x *Intake_Home) String() string {
 func (*Intake_Home) ProtoMessage() {}
 
 func (x *Intake_Home) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_backup_proto_msgTypes[15]
+	mi := &file_kestrel_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1505,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	" \x01(\x06R\vincarnation\x12*\n" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x11.kestrel.v1.QuotaR\x06quotas\x12\"\n" +
 	"\fwith_changes\x18\x8d\x01 \x01(\bR\vwithChanges\x12%\n" +
-	"\x0elots_by_holder\x18\x8e\x01 \x01(\bR\flotsByHolder\"\xda\x01\n" +
+	"\x0elots_by_holder\x18\x8e\x01 \x01(\bR\flotsByHolder\"\xbf\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1503,10 +1513,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x18\n" +
-	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1b\n" +
-	"\tkey_bytes\x18\a \x01(\x04R\bkeyBytes\x12\x1f\n" +
-	"\vvalue_bytes\x18\b \x01(\x04R\n" +
-	"valueBytes\"\x90\x02\n" +
+	"\aedition\x18\x06 \x01(\x04R\aedition\x12!\n" +
+	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\"\xaa\x03\n" +
 	"\x13BeginRestoreRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x1e\n" +
@@ -1518,7 +1526,11 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x12\n" +
 	"\x04more\x18\n" +
 	" \x01(\bR\x04more\x121\n" +
-	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xcb\x05\n" +
+	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\x12W\n" +
+	"\rearlier_bytes\x18\x8c\x01 \x03(\v21.kestrel.v1.BeginRestoreRequest.EarlierBytesEntryR\fearlierBytes\x1a?\n" +
+	"\x11EarlierBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbb\x06\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1543,13 +1555,18 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\vawaits_more\x18\x10 \x01(\bR\n" +
 	"awaitsMore\x12\"\n" +
 	"\rsites_to_wipe\x18\x11 \x03(\tR\vsitesToWipe\x12&\n" +
-	"\x0eknows_editions\x18\x8c\x01 \x01(\bR\rknowsEditions\x1a|\n" +
+	"\x0eknows_editions\x18\x8c\x01 \x01(\bR\rknowsEditions\x124\n" +
+	"\x05bytes\x18\x8d\x01 \x03(\v2\x1d.kestrel.v1.Intake.BytesEntryR\x05bytes\x1a|\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tinstalled\x18\x04 \x01(\tR\tinstalled\x12\x18\n" +
-	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\x85\x01\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\x1a8\n" +
+	"\n" +
+	"BytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x85\x01\n" +
 	"\x12RestorePageRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12+\n" +
 	"\x04home\x18\x02 \x01(\v2\x17.kestrel.v1.Intake.HomeR\x04home\x12*\n" +
@@ -1601,7 +1618,7 @@ func file_kestrel_v1_backup_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_backup_proto_rawDescData
 }
 
-var file_kestrel_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_kestrel_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_kestrel_v1_backup_proto_goTypes = []any{
 	(*ReadBackupRequest)(nil),   // 0: kestrel.v1.ReadBackupRequest
 	(*BackupFrame)(nil),         // 1: kestrel.v1.BackupFrame
@@ -1618,8 +1635,10 @@ var file_kestrel_v1_backup_proto_goTypes = []any{
 	(*RetireCellRequest)(nil),   // 12: kestrel.v1.RetireCellRequest
 	(*OpenHomeRequest)(nil),     // 13: kestrel.v1.OpenHomeRequest
 	(*OpenHomeResponse)(nil),    // 14: kestrel.v1.OpenHomeResponse
-	(*Intake_Home)(nil),         // 15: kestrel.v1.Intake.Home
-	(*Quota)(nil),               // 16: kestrel.v1.Quota
+	nil,                         // 15: kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
+	(*Intake_Home)(nil),         // 16: kestrel.v1.Intake.Home
+	nil,                         // 17: kestrel.v1.Intake.BytesEntry
+	(*Quota)(nil),               // 18: kestrel.v1.Quota
 }
 var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: kestrel.v1.BackupFrame.page:type_name -> kestrel.v1.BackupPage
@@ -1627,31 +1646,33 @@ var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	4,  // 2: kestrel.v1.BackupFrame.summary:type_name -> kestrel.v1.BackupSummary
 	3,  // 3: kestrel.v1.BackupPage.records:type_name -> kestrel.v1.BackupRecord
 	5,  // 4: kestrel.v1.BackupSummary.homes:type_name -> kestrel.v1.BackupHome
-	16, // 5: kestrel.v1.BackupSummary.quotas:type_name -> kestrel.v1.Quota
+	18, // 5: kestrel.v1.BackupSummary.quotas:type_name -> kestrel.v1.Quota
 	4,  // 6: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
 	5,  // 7: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
-	15, // 8: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
-	15, // 9: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
-	2,  // 10: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
-	5,  // 11: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
-	4,  // 12: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
-	0,  // 13: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
-	6,  // 14: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
-	8,  // 15: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
-	10, // 16: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
-	12, // 17: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
-	13, // 18: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
-	1,  // 19: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
-	7,  // 20: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
-	9,  // 21: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
-	11, // 22: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
-	7,  // 23: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
-	14, // 24: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 8: kestrel.v1.BeginRestoreRequest.earlier_bytes:type_name -> kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
+	16, // 9: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
+	17, // 10: kestrel.v1.Intake.bytes:type_name -> kestrel.v1.Intake.BytesEntry
+	16, // 11: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
+	2,  // 12: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
+	5,  // 13: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
+	4,  // 14: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
+	0,  // 15: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
+	6,  // 16: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
+	8,  // 17: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
+	10, // 18: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
+	12, // 19: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
+	13, // 20: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
+	1,  // 21: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
+	7,  // 22: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
+	9,  // 23: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
+	11, // 24: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
+	7,  // 25: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
+	14, // 26: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_backup_proto_init() }
@@ -1672,7 +1693,7 @@ func file_kestrel_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_backup_proto_rawDesc), len(file_kestrel_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ type restoreOptions struct {
 	newLedger      bool
 	withoutChanges bool
 	partialChanges bool
+	skipSpaceCheck bool
 }
 
 // choose divides homes into those to restore and the others.
@@ -63,6 +64,7 @@ records: 1 for the first restore, and one more for each after it, from whichever
 	flags.BoolVar(&options.dryRun, "dry-run", false, "only check the file, the generation and the cluster")
 	flags.BoolVar(&options.withoutChanges, "without-changes", false, "leave out what backup --follow has saved since FILE was taken")
 	flags.BoolVar(&options.partialChanges, "partial-changes", false, "if what backup --follow has saved is damaged or cut short, restore it up to there")
+	flags.BoolVar(&options.skipSpaceCheck, "skip-space-check", false, "begin even if the backup seems too large for the disks")
 	command.MarkFlagsMutuallyExclusive("without-changes", "partial-changes")
 	requireFlags(command, "generation")
 	return command
@@ -80,17 +82,24 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 			return usagef("%s has no home %q", path, name)
 		}
 	}
+	if options.skipSpaceCheck {
+		for _, home := range summary.Homes {
+			home.StoredBytes = 0
+		}
+	}
 	all := proto.CloneOf(summary)
 	summary.Homes, _ = options.choose(summary.Homes)
 	server := kestrelv1.NewBackupClient(c.Conn())
 	begin := func(ctx context.Context) (*kestrelv1.Intake, error) {
-		return c.inParts(ctx, all, func(ctx context.Context, part *kestrelv1.BackupSummary, last bool) (*kestrelv1.Intake, error) {
+		var before *kestrelv1.Intake
+		return c.inParts(ctx, all, func(ctx context.Context, part *kestrelv1.BackupSummary, last bool) (_ *kestrelv1.Intake, err error) {
 			var leftOut []*kestrelv1.BackupHome
 			part.Homes, leftOut = options.choose(part.Homes)
-			return server.BeginRestore(ctx, &kestrelv1.BeginRestoreRequest{
+			before, err = server.BeginRestore(ctx, &kestrelv1.BeginRestoreRequest{
 				Source: file.Source, Summary: part, LeftOut: leftOut, Generation: options.generation, Region: options.region,
-				DryRun: options.dryRun, Whole: last && len(options.homes) == 0, More: !last,
+				DryRun: options.dryRun, Whole: last && len(options.homes) == 0, More: !last, EarlierBytes: before.GetBytes(),
 			})
+			return before, err
 		})
 	}
 

@@ -64,7 +64,11 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	intake.AwaitsMore = root.AwaitsRestore && !listsAll(request.Summary)
 	if request.DryRun {
 		intake.Opened, intake.Closed = sortOthers(s, request)
-		return intake, k.checkShortages(ctx, s, request, intake.Floor)
+		if err := k.checkShortages(ctx, s, request, intake.Floor); err != nil {
+			return nil, err
+		}
+		intake.Bytes = bytesByCell(s, request, intake.Floor, regions)
+		return intake, k.checkRoom(ctx, s, intake.Bytes)
 	}
 	// A new cluster goes on awaiting its restore, and so opens no other home, until the old leases have run out.
 	step, early := proto.CloneOf(request), k.tooEarly(request.Summary.ClusterId)

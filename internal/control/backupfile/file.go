@@ -21,6 +21,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/golang/snappy"
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -223,12 +224,11 @@ func (f *File) checkPages() (err error) {
 			}
 			key, fence = record.Key, max(fence, record.Fence)
 			count.Records++
-			count.KeyBytes += uint64(len(record.Key))
-			count.ValueBytes += uint64(len(record.Value))
 			if record.Bundle != "" && record.Lot == 0 {
 				holderless++
 			}
 		}
+		count.StoredBytes += storedBytes(page)
 		if page.Next != "" && (page.Next != key || len(page.Records) == 0) {
 			return damagedf("a page of home %q ends wrongly", page.Home)
 		}
@@ -243,7 +243,7 @@ func (f *File) checkPages() (err error) {
 		if count == nil || count.Records != home.Records {
 			return damagedf("home %q is not as the summary says", home.Name)
 		}
-		home.KeyBytes, home.ValueBytes = count.KeyBytes, count.ValueBytes
+		home.StoredBytes = count.StoredBytes
 		delete(counts, home.Name)
 	}
 	if len(counts) > 0 || last.Next != "" || fence > f.Summary.Fence {
@@ -254,6 +254,15 @@ func (f *File) checkPages() (err error) {
 			"the file does not say who held %d records in bundles: those of one home, pool and label come back as one bundle", holderless))
 	}
 	return nil
+}
+
+// storedBytes compresses a page as a node's store does. That uses smaller blocks, and so needs somewhat more.
+func storedBytes(page *kestrelv1.BackupPage) uint64 {
+	if len(page.Records) == 0 {
+		return 0
+	}
+	encoded, _ := page.MarshalVT() // Generated encoders do not fail.
+	return uint64(len(snappy.Encode(nil, encoded)))
 }
 
 // Pages visits every page in order, cut to at most PageRecords. The cuts are the same each time.
