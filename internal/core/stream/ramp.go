@@ -10,7 +10,7 @@ const (
 	// leastRamp is the weight that a ramp begins with. A read counts for as much, so one is then under way at a time.
 	leastRamp  = 96 << 10
 	readWeight = leastRamp
-	// A write from a backlog needs so many times the last answer's time left, since the next may be slower still.
+	// A write that waits for a starved leader needs so many times its usual answer's time left, since the next may be slower still.
 	answerMargin = 3
 )
 
@@ -20,16 +20,29 @@ const (
 type ramp struct {
 	// limit is zero while there is none.
 	limit int
-	// took is how long the last answer did.
-	took time.Duration
+	// The last answer came at answeredAt, and took so long.
+	answeredAt time.Time
+	took       time.Duration
+	// usual is a time that two answers in a row have taken, of which the second was asked for after the first had come.
+	// So one stall does not raise it, however many frames it holds up.
+	usual time.Duration
 }
 
 func (r *ramp) begin() { r.limit = leastRamp }
 
 func (r *ramp) allows(inFlight int) bool { return r.limit == 0 || inFlight < r.limit }
 
-func (r *ramp) answer(weight int, took time.Duration, timely bool) {
-	r.took = took
+// measure notes how long an answer has taken.
+func (r *ramp) measure(sentAt, now time.Time) {
+	took := now.Sub(sentAt)
+	if sentAt.Before(r.answeredAt) {
+		r.usual = min(r.usual, took)
+		return
+	}
+	r.usual, r.took, r.answeredAt = min(r.took, took), took, now
+}
+
+func (r *ramp) answer(weight int, timely bool) {
 	if r.limit == 0 || !timely {
 		return
 	}
@@ -63,11 +76,13 @@ func (c *Caller) tooLate(g *groupState, op *Operation) bool {
 	if op.mutations() == nil {
 		return false
 	}
-	if g.queue.weight > s.window && limits.Hopeless(op.submittedAt, op.Deadline, c.now) {
-		return true
-	}
 	behindRamp := op.class >= modest && s.ramp.limit > 0 && g.queue.weight > s.ramp.limit
-	return behindRamp && op.Deadline.Sub(c.now) < max(answerMargin*s.ramp.took, c.now.Sub(op.submittedAt))
+	if limits.Hopeless(op.submittedAt, op.Deadline, c.now) {
+		return behindRamp || g.queue.weight > s.window
+	}
+	// A starved leader would spend its time on writes whose callers have left.
+	starved := c.now.Sub(g.starvedAt) < starvedFor
+	return behindRamp && starved && op.Deadline.Sub(c.now) < answerMargin*s.ramp.usual
 }
 
 // ramped reports whether a call is a read that waits for no news, and so goes through its group's ramp.
@@ -94,5 +109,5 @@ func (c *Caller) endRead(k *Call, answered bool) {
 	if g.reads.limit > 0 {
 		c.reached(c.now.Add(grain))
 	}
-	g.reads.answer(readWeight, c.now.Sub(k.sentAt), answered && !c.swamps(g, k.sentAt))
+	g.reads.answer(readWeight, answered && !c.swamps(g, k.sentAt))
 }
