@@ -31,6 +31,8 @@ type Server struct {
 	kestrelv1.UnimplementedAdminServer
 	Steward  *steward.Steward
 	Observer *overview.Observer
+	// AnswersAt reports whether a new connection to a peer address finds a site's node.
+	AnswersAt func(ctx context.Context, site, addr string) bool
 }
 
 // Status implements kestrelv1.AdminServer.

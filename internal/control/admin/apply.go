@@ -37,6 +37,9 @@ func (s *Server) ApplyTopology(ctx context.Context, request *kestrelv1.ApplyTopo
 		founders := sync.OnceValue(func() *topology.Topology { return s.answeringSites(ctx) })
 		err = s.inTurn(ctx, func(atlas directory.Atlas) (changes, error) {
 			plan, err := planApply(atlas, file, founders, request.Revive...)
+			if err == nil {
+				err = s.checkAddresses(ctx, atlas, file)
+			}
 			// A later plan lacks what an earlier one has committed.
 			if response = cmp.Or(response, plan.response); err != nil || request.DryRun {
 				return nil, err

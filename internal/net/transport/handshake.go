@@ -58,6 +58,18 @@ func (l *link) dial() error {
 	return err
 }
 
+// AnswersAt reports whether a new connection to an address finds a site's node.
+func (t *Transport) AnswersAt(ctx context.Context, site, addr string) bool {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := t.dial(ctx, "tcp", addr)
+	if err != nil {
+		return false
+	}
+	defer raw.Close()
+	return tls.Client(raw, peerConfig(t.options.Keyring.DialConfig(site, protocol))).HandshakeContext(ctx) == nil
+}
+
 // connect tries a second connection if the first is overdue: the kernel would take a whole second
 // to repeat a lost SYN.
 func (t *Transport) connect(addr string, overdue time.Duration) (net.Conn, error) {
