@@ -285,7 +285,7 @@ func (w waiter) inherits(r *record) bool { return w.heir && r.pool == w.Controll
 // the record returns to its owner.
 func (s *State) heedRequests(r *record) {
 	if r.held() && slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recalls(r) }) {
-		s.recall(r, succession{to: r.owner.id, inherits: r.inherited})
+		s.recall(r, succession{to: r.owner.id, inherits: s.inheritedLot(r, s.heldLot(r))})
 	}
 }
 

@@ -27,6 +27,8 @@ func (r *record) lotName() lotName {
 
 func (s *State) setBundle(r *record, bundle string) {
 	s.touchLabels(r)
+	s.owedLots.remove(r)
+	defer s.owedLots.add(r)
 	bundles := r.home.bundles
 	if r.bundle != "" {
 		bundles[r.bundle] = slices.DeleteFunc(bundles[r.bundle], func(mate *record) bool { return mate == r })
@@ -73,6 +75,11 @@ func (s *State) heldLot(r *record) []*record {
 		return []*record{r}
 	}
 	return matching(r.mates(), func(mate *record) bool { return mate.owner.session == r.owner.session })
+}
+
+// inheritedLot reports whether a record's lot is held by an heir, which may have added to it.
+func (s *State) inheritedLot(r *record, lot []*record) bool {
+	return r.inherited || s.has(grownLotsStayInherited) && slices.ContainsFunc(lot, func(mate *record) bool { return mate.inherited })
 }
 
 // unownedLot lists what moves with a record that has no owner.

@@ -92,17 +92,19 @@ func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) 
 	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
 	mine := func(w waiter) bool { return w.claim == cancelled }
 	result := &wire.Result{Late: s.has(fullCancels) && (r == nil || !slices.ContainsFunc(r.queue, mine))}
-	if r == nil || cancel.Acquire == 0 {
+	if cancel.Acquire == 0 {
 		return result
 	}
-	s.dequeue(r, mine)
+	if r != nil {
+		s.dequeue(r, mine)
+	}
 	if !s.has(undoneAcquires) {
-		if r.owner == cancelled {
+		if r != nil && r.owner == cancelled {
 			s.vacate(r, true)
 		}
 		return result
 	}
-	granted := matching(slices.Clone(r.mates()), func(mate *record) bool { return s.undo(mate, id, cancel.Acquire) })
+	granted := matching(s.touchedBy(cancel.Acquire, h, r), func(mate *record) bool { return s.undo(mate, id, cancel.Acquire) })
 	if len(granted) == 0 {
 		result.ReturnedFence = s.returnedTo(id, r)
 		return result
@@ -136,7 +138,7 @@ func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) 
 // granted unheard, and its attachment expires. The record fails back under fence 9, and the cancel of 1 recalls that.
 // The push can reach the client after the cancel's answer, which must therefore name it. So must that of a repeated cancel.
 func (s *State) returnedTo(id SessionID, r *record) uint64 {
-	if !s.has(returnedFences) || !r.held() || r.owner.id != id {
+	if !s.has(returnedFences) || r == nil || !r.held() || r.owner.id != id {
 		return 0
 	}
 	if r.owner.acquire != 0 || !r.recalled {
@@ -149,11 +151,13 @@ func (s *State) returnedTo(id SessionID, r *record) uint64 {
 // was told that it failed, so neither failback nor the pool may bring the record to it. The result
 // says that the acquire's own lease has yet to be ended.
 func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool) {
-	if r.before.GetAcquired() == acquire {
-		// A later acquire must not put this one's origin back.
-		r.before = detached(r.before)
-		r.before.Origin, r.before.Acquired = "", 0
-		s.unsaved.record(r)
+	// A later grant must not put this acquire's origin back.
+	for _, kept := range []**wire.Before{&r.before, &r.unheard} {
+		if (*kept).GetAcquired() == acquire {
+			*kept = detached(*kept)
+			(*kept).Origin, (*kept).Acquired = "", 0
+			s.unsaved.record(r)
+		}
 	}
 	if r.originAcquire() != acquire || r.owner.acquire == acquire && r.owner.id != caller {
 		return false

@@ -117,6 +117,14 @@ const (
 	offDutyWaitersAlwaysLast
 	// Identities share a cell's memory of cancels fairly.
 	sharedCancels
+	// A cancel finds all that its acquire was granted, whatever has become of the record that it names.
+	cancelsFindLots
+	// A session that a leaving one has named as the next owner is not idle.
+	successorsStay
+	// A lot counts as inherited if any of it is.
+	grownLotsStayInherited
+	// A record that is released alone leaves its bundle, even if it has a waiter.
+	releasesLeaveBundles
 	// A followed home's events have their records' heritage, and it marks the changes of labels that come with no event.
 	toldLabels
 	// The fences are raised after a recovery election that rested on an operator's word.

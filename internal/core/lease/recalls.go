@@ -187,7 +187,7 @@ func (p *plan) bequeath(c *session, lot []*record) succession {
 	case lot[0].held() && p.stray(lot[0]):
 		// The successor would take it into the pool that it is to leave.
 	case c.replacedBy(successor):
-		return succession{to: successor.id, inherits: lot[0].inherited}
+		return succession{to: successor.id, inherits: p.inheritedLot(lot[0], lot)}
 	case p.reserveWith(lot[0].pool, successor, lot):
 		return succession{to: successor.id, inherits: true}
 	}
@@ -228,7 +228,7 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 	case c == nil || c.Attachment != detach.GetAttachment():
 	case detach.IfIdle && operation.Renewal < c.Renewal:
 		return superseded()
-	case detach.IfIdle && (c.records.Len() > 0 || len(c.waits) > 0 || s.has(sessionsFollowHomes) && len(s.movedSince(c, detach.Delivered)) > 0):
+	case detach.IfIdle && !s.idle(c, detach.Delivered):
 		c.Capacity, c.Renewal = 0, operation.Renewal
 		s.unsaved.session(c.id)
 		return &wire.Result{Code: wire.Code_HELD}
@@ -251,6 +251,30 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 		}
 	}
 	return &wire.Result{}
+}
+
+// idle reports whether a session neither has nor expects anything here, and has heard of every move.
+func (s *State) idle(c *session, delivered uint64) bool {
+	if c.records.Len() > 0 || len(c.waits) > 0 || s.has(sessionsFollowHomes) && len(s.movedSince(c, delivered)) > 0 {
+		return false
+	}
+	return !s.has(successorsStay) || !slices.ContainsFunc(s.attached, func(other *session) bool { return other.leavesTo(c.id) })
+}
+
+// leavesTo reports whether some of a session's records are to go to another.
+func (c *session) leavesTo(next SessionID) bool {
+	leaves, recalled := c.Draining && c.held > 0 && SessionID(c.Successor) == next, c.recalled
+	if recalled > 0 {
+		// A recall puts its record at the end of the stream.
+		c.records.Descend(func(r *record) bool {
+			if r.recalled {
+				recalled--
+			}
+			leaves = leaves || r.next.to == next
+			return !leaves && recalled > 0
+		})
+	}
+	return leaves
 }
 
 // leaveTo marks what a closing session's successor is to get. The session itself is not saved once

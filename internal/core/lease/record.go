@@ -173,6 +173,7 @@ func (s *State) link(r *record) {
 	if r.parked != nil {
 		return
 	}
+	s.owedLots.add(r)
 	if owner := r.owner.session; owner != nil {
 		owner.records.ReplaceOrInsert(r)
 		owner.count(r, 1)
@@ -206,6 +207,7 @@ func (s *State) unlink(r *record) {
 	if r.parked != nil {
 		return
 	}
+	s.owedLots.remove(r)
 	if owner := r.owner.session; owner != nil {
 		owner.records.Delete(r)
 		owner.count(r, -1)

@@ -69,6 +69,9 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 	unasked := s.has(finalReleases) && !release.ToPool && r.next.to == owner.id && !slices.ContainsFunc(slices.Concat(lot, r.gathered(owner.id)), requested)
 	if release.To == "" && (!r.recalled || unasked) && len(release.BundleFences) == 0 {
 		alone := s.has(finalReleases) && !release.ToPool && !r.recalled && len(r.queue) == 0
+		if s.has(releasesLeaveBundles) && !release.ToPool && !r.recalled && r.bundle != "" {
+			s.setBundle(r, "")
+		}
 		if s.vacate(r, release.ToPool); alone {
 			// It would count against the label's limit for ever.
 			s.setBundle(r, "")

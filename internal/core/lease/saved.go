@@ -188,7 +188,7 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	*s = State{
 		Cell: s.Cell, chronicle: &chronicle{},
-		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Touched: s.Touched, Pack: s.Pack, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: byKey(), contested: byKey(),
+		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Touched: s.Touched, Pack: s.Pack, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: byKey(), owedLots: owedLots{}, contested: byKey(),
 		homes: map[string]*home{}, records: map[string]*record{}, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},

@@ -70,6 +70,7 @@ type State struct {
 	contested *recordTree
 	// displaced holds, by the controller that they return to, the records that another one holds or nobody does.
 	displaced map[string]*recordTree
+	owedLots  owedLots
 
 	// written is the result of the last write that applied. Each is encoded before the next.
 	written   wire.Result

@@ -153,8 +153,6 @@ func (c *Client) ResolveHome(ctx context.Context, home string) error {
 		return c.sharedRead(ctx, group.ID(entry.Group))
 	case c.Atlas().Root().GetAwaitsRestore():
 		return fmt.Errorf("%w: %w %q: the cluster is closed until it is restored from a backup", route.ErrRefused, route.ErrUnknownHome, home)
-	case err != nil && c.Atlas().Complete():
-		return fmt.Errorf("%w %q, by this node's maps: %w", route.ErrUnknownHome, home, route.ErrNoRoot)
 	case err != nil:
 		return err
 	}

@@ -293,3 +293,14 @@ func TestAnEarlierReleasesCellsAreListedOnceEveryRegionHasAnswered(t *testing.T)
 		require.NoError(t, client.ListOlderCells(w.t.Context()), "it is done once")
 	})
 }
+
+func TestOnlyTheRootCallsAHomeUnknown(t *testing.T) {
+	withWorld(t, topologytest.Reference(3, 20), "", func(w *world) {
+		client := w.clients[w.idle()[0]]
+		require.ErrorIs(t, client.ResolveHome(w.t.Context(), "late"), route.ErrUnknownHome)
+		w.set(func() { w.down[group.Root] = true })
+		err := client.ResolveHome(w.t.Context(), "late")
+		require.Error(t, err)
+		require.NotErrorIs(t, err, route.ErrUnknownHome)
+	})
+}

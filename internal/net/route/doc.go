@@ -15,7 +15,7 @@ var (
 	ErrInvalid = stream.ErrInvalid
 	// ErrUnknownHome says that no cell stores the home.
 	ErrUnknownHome = errors.New("unknown home")
-	// ErrNoRoot comes with an ErrUnknownHome that only cached maps stand for.
+	// ErrNoRoot says that a node has only its cached maps, which may lack a home or a cell.
 	ErrNoRoot = errors.New("the root quorum did not answer")
 )
 

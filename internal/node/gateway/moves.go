@@ -78,7 +78,7 @@ func (s *session) pursue(home string, m *move) {
 	s.attach(op, &wire.Attach{}, func(l *link, result *wire.Result, err error) {
 		m.asking = false
 		s.server.pursuits.Give(s.who.name, 1)
-		m.gone = errors.Is(err, route.ErrUnknownHome) && !errors.Is(err, route.ErrNoRoot)
+		m.gone = errors.Is(err, route.ErrUnknownHome)
 		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
 			m.link, m.position = l, result.Newest
 			if m.inherited > 0 && s.moves[home] == m {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -112,10 +111,6 @@ func (c caller) home(key string) (string, error) {
 // simple is an operation whose result says little more than whether it succeeded.
 func simple(body *wire.Operation, home, key string, finish finisher) *route.Operation {
 	return &route.Operation{Body: body, Home: home, Done: func(_ group.ID, result *wire.Result, err error) {
-		if body.Session != 0 && errors.Is(err, route.ErrNoRoot) {
-			// The session may have a lease in a home that this node has missed, and gives up on an invalid release or cancel.
-			err = failure.New(kestrelv1.Failure_REFUSED, "%v", err)
-		}
 		public := &kestrelv1.OperationResult{Versions: result.GetVersions(), Late: result.GetLate(), ReturnedFence: result.GetReturnedFence()}
 		finish(public, failure.OfResult(result, err, key))
 	}}

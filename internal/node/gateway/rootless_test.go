@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -14,7 +13,7 @@ import (
 type rootless struct{ route.Resolver }
 
 func (rootless) ResolveHome(context.Context, string) error {
-	return fmt.Errorf("%w: %w", route.ErrUnknownHome, route.ErrNoRoot)
+	return route.ErrNoRoot
 }
 
 func TestANodeThatMayHaveMissedAHomeLetsASessionAskAgainToLeaveIt(t *testing.T) {
@@ -29,6 +28,6 @@ func TestANodeThatMayHaveMissedAHomeLetsASessionAskAgainToLeaveIt(t *testing.T) 
 		_, err = api.Cancel(c.ctx, &kestrelv1.CancelRequest{Session: token, Key: key, RequestId: 1})
 		requireFailure(t, reason, err)
 		_, err = api.Release(c.ctx, &kestrelv1.ReleaseRequest{Key: key, Fence: 1})
-		requireFailure(t, kestrelv1.Failure_INVALID, err)
+		requireFailure(t, reason, err)
 	}
 }

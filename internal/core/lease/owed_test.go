@@ -1,0 +1,84 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// chainAtHeir has the chain of session 1, which has failback, with the heir 2.
+func chainAtHeir(t *testing.T) *testCell {
+	c := chainCell(t)
+	c.ok(standBy(2, 10))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+	c.chainIsAt("c@site")
+	return c
+}
+
+func TestACancelFindsItsLotWithoutTheRecordThatItNames(t *testing.T) {
+	for name, since := range map[string]func(*testCell){
+		"deleted": func(c *testCell) { c.ok(write(&wire.Mutation{Key: "h/1", Fence: c.read("h/1").Fence, Delete: true})) },
+		"released": func(c *testCell) {
+			c.ok(release(2, &wire.Release{Key: "h/1", Fence: c.read("h/1").Fence}))
+			c.restart()
+		},
+	} {
+		c := chainAtHeir(t)
+		creation := c.records["h/2"].originAcquire()
+		since(c)
+		c.ok(cancel(1, "h/1", creation))
+		c.ok(standBy(27, 0))
+		require.Empty(t, c.PlanRecalls(10, anyone, anyone), name)
+	}
+}
+
+func TestABundleThatItsHeirHasAddedToStillFailsBack(t *testing.T) {
+	for name, since := range map[string]func(*testCell){
+		"an upgrade": func(c *testCell) {
+			c.ok(standBy(28, 10))
+			c.closeFor(2, 28)
+			c.command(&wire.Command{Deal: deal()})
+			c.hears(28)
+		},
+		"a request that gives up": func(c *testCell) {
+			asked := request(4, "h/0")
+			c.expect(wire.Code_QUEUED, asked)
+			c.ok(cancel(4, "h/0", asked.Id))
+			c.letGo("h/0", "h/1", "h/2", "h/3")
+			c.hears(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := chainAtHeir(t)
+			c.ok(createBundle(2, "chain", "h/0"))
+			since(c)
+			c.chainIsAt("c@site")
+			c.ok(standBy(27, 0))
+			require.Len(t, c.PlanRecalls(10, anyone, anyone), 4)
+		})
+	}
+}
+
+func TestANextOwnerIsNotIdle(t *testing.T) {
+	for name, naming := range map[string]*wire.Operation{
+		"a drain":                   drainTo(1, 2, true),
+		"a handoff by another hand": release(0, &wire.Release{Key: "h/1", Fence: 1, To: "c"}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := chainCell(t)
+			leave := &wire.Detach{Attachment: c.ok(standBy(2, 0)).Attachment, IfIdle: true}
+			c.ok(naming)
+			c.expect(wire.Code_HELD, &wire.Operation{Session: 2, Kind: &wire.Operation_Detach{Detach: leave}})
+		})
+	}
+}
+
+func TestARecordThatIsReleasedToAWaiterLeavesItsBundle(t *testing.T) {
+	c := chainCell(t)
+	c.expect(wire.Code_QUEUED, inPool("", acquire(2, "h/1")))
+	c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1}))
+	require.Equal(t, "c@site", c.read("h/1").Owner)
+	require.Empty(t, c.read("h/1").Bundle)
+}
