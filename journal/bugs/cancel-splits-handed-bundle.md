@@ -5,6 +5,6 @@
 - **Cause:** a cancel puts back the pool that its acquire overwrote, but only in the record that answered the acquire. Records of different pools are different lots.
 - **Fix:** if part of a lot comes with no acquire, the lot does not owe its pool to one, and a cancel leaves that alone (`keepPool`). This is settled at the grant, so it also holds if the records are given back or expire first.
   A controller that had queued for each record could split the bundle in the same way, by giving up one wait. All now get the old pool back, or all keep the new one if any has been written (`sharePool`).
-- **Not covered,** by the code: that second way, if the record's lease has ended before its cancel arrives and the other acquires are never cancelled.
+- **Not covered** at first: that second way, if [the record's lease has ended before its cancel arrives](late-cancel-splits-ended-bundle.md).
 - **Cost:** it needs the log format of 0.5.0.
 - **Tests:** `TestACancelLeavesAHandedBundleInOnePool` and `TestACancelOfOneOfSeveralAcquiresLeavesTheirBundleInOnePool`.

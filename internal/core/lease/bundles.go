@@ -89,6 +89,14 @@ func (r *record) unownedLot() []*record {
 	})
 }
 
+// lotOf lists what moves with any record.
+func (s *State) lotOf(r *record) []*record {
+	if r.owner.session == nil {
+		return r.unownedLot()
+	}
+	return s.leavingLot(r)
+}
+
 // gathered lists the records of r's bundle that a session has given up, and that wait for the rest.
 func (r *record) gathered(from SessionID) []*record {
 	return matching(r.mates(), func(mate *record) bool { return mate.gathering && mate.lastOwner == from })

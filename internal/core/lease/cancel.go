@@ -52,12 +52,11 @@ func (s *State) outlastCancel(r *record) {
 
 // sharePool gives one pool to a lot that came in answer to several acquires, of which one has been undone: the old
 // pool, unless some of the lot has been used.
-func (s *State) sharePool(undone *record) {
+func (s *State) sharePool(undone *record, lot []*record) {
 	pool := undone.pool
 	if pool == "" || !s.has(fullCancels) {
 		return
 	}
-	lot := matching(s.leavingLot(undone), func(r *record) bool { return r.pool != "" && (r.together || r.gathering) })
 	if i := slices.IndexFunc(lot, func(r *record) bool { return r.pool != pool && (!r.provisional || r.before.GetPool() != pool) }); i >= 0 {
 		pool = lot[i].pool
 	}
@@ -111,7 +110,7 @@ func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) 
 	}
 	leaving := granted
 	if granted[0].together {
-		s.sharePool(granted[0])
+		s.sharePool(granted[0], matching(s.leavingLot(granted[0]), func(r *record) bool { return r.pool != "" && (r.together || r.gathering) }))
 		leaving = slices.Concat(granted, granted[0].gathered(id))
 		// The rest of the lot may have come without an acquire, or in answer to another.
 		for _, mate := range s.heldLot(granted[0]) {
@@ -169,6 +168,7 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 	returned, unused, before := r.held() && r.owner.id == caller, r.provisional, r.before
 	// An heir of the caller's pool keeps a record that was in no other.
 	strayed := unused && r.held() && !returned && before.GetPool() != "" && before.GetPool() != r.pool
+	lot, pool := s.lotOf(r), r.pool
 	s.reindex(r, func() {
 		if r.origin, r.acquired = "", 0; r.next.to == caller {
 			r.next = succession{}
@@ -192,6 +192,9 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 			s.setBundle(r, before.GetBundle())
 			r.lastOwner = SessionID(before.GetLastOwner())
 		})
+	}
+	if !granted && r.pool != pool && s.has(lateCancelsKeepLots) {
+		s.sharePool(r, matching(lot, func(mate *record) bool { return sameBundle(r, mate) }))
 	}
 	switch {
 	case r.orphan && unused && before.GetPool() == "":

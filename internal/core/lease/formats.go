@@ -119,6 +119,8 @@ const (
 	sharedCancels
 	// A cancel finds all that its acquire was granted, whatever has become of the record that it names.
 	cancelsFindLots
+	// A cancel that comes after the end of its lease leaves the lot in one pool.
+	lateCancelsKeepLots
 	// A session that a leaving one has named as the next owner is not idle.
 	successorsStay
 	// A lot counts as inherited if any of it is.

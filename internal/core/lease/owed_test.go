@@ -82,3 +82,33 @@ func TestARecordThatIsReleasedToAWaiterLeavesItsBundle(t *testing.T) {
 	require.Equal(t, "c@site", c.read("h/1").Owner)
 	require.Empty(t, c.read("h/1").Bundle)
 }
+
+func TestACancelAfterTheEndOfItsLeaseLeavesTheBundleInOnePool(t *testing.T) {
+	for name, test := range map[string]struct {
+		written, inherited bool
+		pool               string
+	}{
+		"unowned":      {pool: "pool"},
+		"inherited":    {inherited: true, pool: "pool"},
+		"part written": {written: true, pool: "tools"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, late := chainCell(t), inPool("tools", acquire(2, "h/1"))
+			c.all(late, inPool("tools", acquire(2, "h/2")), inPool("tools", acquire(2, "h/3")))
+			c.expires(1)
+			c.hears(2)
+			if test.written {
+				c.ok(write(&wire.Mutation{Key: "h/2", Fence: c.read("h/2").Fence}))
+			}
+			c.expires(2)
+			if test.inherited {
+				heir := standBy(8, 3)
+				heir.GetAttach().Controller.Pool = "tools"
+				c.ok(heir)
+				c.command(&wire.Command{Deal: deal(8)})
+			}
+			c.ok(cancel(2, "h/1", late.Id))
+			c.chainHasOneHeir(test.pool)
+		})
+	}
+}
