@@ -418,9 +418,11 @@ type BackupSummary struct {
 	// The command that wrote the file goes on to save changes beside it, so a restore misses them if they are not there.
 	WithChanges bool `protobuf:"varint,141,opt,name=with_changes,json=withChanges,proto3" json:"with_changes,omitempty"`
 	// The records' lots are named as a feed names them. Releases before 0.7.0 numbered them.
-	LotsByHolder  bool `protobuf:"varint,142,opt,name=lots_by_holder,json=lotsByHolder,proto3" json:"lots_by_holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LotsByHolder bool `protobuf:"varint,142,opt,name=lots_by_holder,json=lotsByHolder,proto3" json:"lots_by_holder,omitempty"`
+	// The file is to have a header that releases before 0.7.0 refuse, since they would leave out or misread its changes.
+	BarsOldReaders bool `protobuf:"varint,143,opt,name=bars_old_readers,json=barsOldReaders,proto3" json:"bars_old_readers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupSummary) Reset() {
@@ -540,6 +542,13 @@ func (x *BackupSummary) GetWithChanges() bool {
 func (x *BackupSummary) GetLotsByHolder() bool {
 	if x != nil {
 		return x.LotsByHolder
+	}
+	return false
+}
+
+func (x *BackupSummary) GetBarsOldReaders() bool {
+	if x != nil {
+		return x.BarsOldReaders
 	}
 	return false
 }
@@ -1488,7 +1497,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\b \x01(\x04R\x03lot\"\xbe\x03\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\"\xe9\x03\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1505,7 +1514,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	" \x01(\x06R\vincarnation\x12*\n" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x11.kestrel.v1.QuotaR\x06quotas\x12\"\n" +
 	"\fwith_changes\x18\x8d\x01 \x01(\bR\vwithChanges\x12%\n" +
-	"\x0elots_by_holder\x18\x8e\x01 \x01(\bR\flotsByHolder\"\xbf\x01\n" +
+	"\x0elots_by_holder\x18\x8e\x01 \x01(\bR\flotsByHolder\x12)\n" +
+	"\x10bars_old_readers\x18\x8f\x01 \x01(\bR\x0ebarsOldReaders\"\xbf\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

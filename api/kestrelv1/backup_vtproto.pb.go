@@ -407,6 +407,18 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BarsOldReaders {
+		i--
+		if m.BarsOldReaders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.LotsByHolder {
 		i--
 		if m.LotsByHolder {
@@ -1599,6 +1611,9 @@ func (m *BackupSummary) SizeVT() (n int) {
 		n += 3
 	}
 	if m.LotsByHolder {
+		n += 3
+	}
+	if m.BarsOldReaders {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3159,6 +3174,26 @@ func (m *BackupSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LotsByHolder = bool(v != 0)
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarsOldReaders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BarsOldReaders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6661,6 +6696,26 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LotsByHolder = bool(v != 0)
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarsOldReaders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BarsOldReaders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -73,10 +73,13 @@ func (k *Keeper) checkShortage(ctx context.Context, cell group.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, mapPatience)
 	defer cancel()
 	response, err := k.Caller.Ping(ctx, cell)
-	if shortage := response.Status.GetShortage(); err == nil && shortage != nil {
+	if err != nil {
+		return err
+	}
+	if shortage := response.Status.GetShortage(); shortage != nil {
 		return refusef("%v is short of room at site %s", cell, shortage.Site)
 	}
-	return err
+	return nil
 }
 
 // step applies a step of a move, and turns any code but OK into a refusal.

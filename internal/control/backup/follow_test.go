@@ -58,6 +58,9 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 	next.Expect(0, "3 records of 3 homes", append(restore, "--without-changes", "--dry-run")...)
 	require.NoError(t, os.Rename(changes+".away", changes))
 	requireSameAsPlain(t, file, plain)
+	base, err := os.ReadFile(file)
+	require.NoError(t, err)
+	require.True(t, bytes.HasPrefix(base, []byte("kestrel-backup F")), "older commands would restore it without its changes")
 	next.Expect(0, "enforces", "admin", "quota", "*/other/", "--records", "5")
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
 	// A follower that runs on adds to the file, which is still the same backup.
@@ -97,4 +100,18 @@ func requireSameAsPlain(t *testing.T, followed, plain string) {
 	}
 	require.NoError(t, open(followed).Merge(followed+backupfile.ChangesSuffix, plain+".merged"))
 	require.Equal(t, labels(open(plain)), labels(open(plain+".merged")))
+}
+
+func TestAFeedIsToldOfARestoreUnderThePresentGeneration(t *testing.T) {
+	t.Parallel()
+	old, next, dir := start(t, 1), start(t, 1), t.TempDir()
+	file, cursor := filepath.Join(dir, "backup"), filepath.Join(dir, "cursor")
+	old.Expect(0, "is in", "admin", "add-home", "later", "r0")
+	old.put(old.session(client.Controller{Name: "owner"}), "later/key", []byte("saved"))
+	old.Expect(0, "saved", "backup", file)
+	next.Expect(0, "restored", "restore", file, "--generation", "1", "--home", "r0-s0")
+	next.Expect(0, "is in", "admin", "add-home", "later", "r0")
+	next.Expect(0, "behind=0", "feed", "later/", "--cursor", cursor, "--once")
+	next.Expect(0, "restored", "restore", file, "--generation", "1", "--home", "later")
+	next.Expect(4, "no longer kept", "feed", "later/", "--cursor", cursor, "--once")
 }

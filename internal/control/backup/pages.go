@@ -16,6 +16,10 @@ import (
 	"example.com/kestrel/internal/wire/hostwire"
 )
 
+// refillLeap is how far a restore sets the revision of a home that is being served ahead of its present one. Readers know
+// a restore by half a leap or more. A whole one would land on the revisions that a later recovery starts from.
+const refillLeap = leap/2 + leap/512
+
 // stamp is what a cell knows as a home's source. It names the attempt, by its floor plus the home's edition, as well as the
 // backup: a home keeps it for ever, and a later restore of the same file must not pass for a resumed one.
 func stamp(source, attempt uint64) uint64 {
@@ -55,6 +59,9 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 		attempt := attemptOf(state, source, intake.Floor+home.Edition)
 		// The revision leaps too, so a watcher that resumes from before is told to list again.
 		page := &wire.ExportPage{Source: stamp(source, attempt), Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
+		if present := s.holders[home.Name].state; present != nil && present.Phase == wire.HomeState_SERVING {
+			page.Revision = max(page.Revision, present.Revision+refillLeap)
+		}
 		if home.Lost {
 			if h := s.holders[home.Name]; !untouched(h.state) && h.cell == cell {
 				return nil

@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
@@ -40,7 +41,7 @@ type reading struct {
 func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest, send func(*kestrelv1.BackupFrame) error) error {
 	r := &reading{Keeper: k, send: send, saved: map[string]bool{}, summary: &kestrelv1.BackupSummary{
 		Cluster: k.Topology().Cluster, ClusterId: k.ClusterID, TakenAt: time.Now().UTC().Format(time.RFC3339), WithChanges: request.WithChanges,
-		LotsByHolder: true,
+		LotsByHolder: true, BarsOldReaders: request.WithChanges && k.Maps.Atlas().Format() >= replica.Format070,
 	}}
 	var err error
 	if request.Cell != "" {

@@ -33,6 +33,8 @@ import (
 const (
 	magic  = "kestrel-backup "
 	header = magic + "1\n"
+	// followedHeader differs only so that older releases refuse the file.
+	followedHeader = magic + "F\n"
 	// maxFrameBytes fits a page, and the summary of as many homes as a fleet may have.
 	maxFrameBytes = 32 << 20
 	// PageRecords bounds a page as it is restored. In a file it ends by bytes alone, and so may have more
@@ -123,11 +125,25 @@ func copyFrames(file *os.File, receive func() (*kestrelv1.BackupFrame, error)) e
 			err = errors.Join(err, file.Truncate(committed))
 		default:
 			if _, err = protodelim.MarshalTo(io.MultiWriter(file, sum), frame); err == nil && frame.GetSummary() != nil {
-				_, err = file.Write(sum.Sum(nil))
-				return err
+				return seal(file, sum, frame.GetSummary())
 			}
 		}
 	}
+	return err
+}
+
+// seal ends a file with its checksum, and gives it the header that its summary asks for.
+func seal(file *os.File, sum hash.Hash, summary *kestrelv1.BackupSummary) error {
+	if summary.BarsOldReaders && summary.WithChanges {
+		if _, err := file.WriteAt([]byte(followedHeader), 0); err != nil {
+			return err
+		}
+		sum.Reset()
+		if _, err := io.Copy(sum, from(file, 0)); err != nil {
+			return err
+		}
+	}
+	_, err := file.Write(sum.Sum(nil))
 	return err
 }
 
@@ -175,8 +191,8 @@ func verify(file *os.File) (*File, error) {
 		return nil, damagedf("it does not start like one")
 	case f.length < int64(len(header)):
 		return nil, damagedf("it is cut short")
-	case string(start) != header:
-		return nil, damagedf("this release reads only the format %q", strings.TrimSpace(header))
+	case string(start) != header && string(start) != followedHeader:
+		return nil, damagedf("this release reads only the formats %q and %q", strings.TrimSpace(header), strings.TrimSpace(followedHeader))
 	}
 	sum, recorded := sha256.New(), make([]byte, sha256.Size)
 	_, sumErr := io.Copy(sum, io.NewSectionReader(file, 0, f.length))

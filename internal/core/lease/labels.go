@@ -44,8 +44,9 @@ func (r *record) labels() labels {
 
 // Lot is the name by which backups and feeds know a bundle's holder, or zero for none. It does not give the session away.
 func Lot(holder SessionID) uint64 {
-	if holder == 0 {
-		return 0
+	if holder <= maxRecords {
+		// Older backups numbered their lots, and restored records keep those numbers.
+		return uint64(holder)
 	}
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(holder)))
 	return cmp.Or(binary.BigEndian.Uint64(sum[:]), 1)
