@@ -96,6 +96,8 @@ func (f *family) reap() (empty bool) {
 		case pid <= 0:
 			f.signalGroup(0)
 			return f.group == 0 && (err != nil || len(f.spared) > 0 && len(slices.Collect(f.members())) == 0)
+		case status.Stopped():
+			// A pinned thread reports that.
 		case pid == f.program && f.status == nil:
 			f.status = &status
 		}

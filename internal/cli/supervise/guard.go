@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"example.com/kestrel/internal/shared/clock"
 )
 
 const (
@@ -20,6 +22,12 @@ const (
 	// and how often the guard looks at a program that runs: it may have gone, or the machine have been
 	// suspended, which stops timers.
 	sweepInterval = 20 * time.Millisecond
+	// The kernel continues a guard that has taken no step for stoppedAfter. One that takes none for frozenAfter even so,
+	// as under a debugger, is killed with its program when the lease runs out.
+	stoppedAfter = 100 * time.Millisecond
+	frozenAfter  = 500 * time.Millisecond
+	// settleTime is for how long after a resume a process that stops itself is continued again.
+	settleTime = 2 * time.Second
 )
 
 // NotifyContext is [signal.NotifyContext] for the signals that this process was not started to
@@ -43,8 +51,12 @@ type guard struct {
 	// until is when the program must be paused, and killAt, once it is stopping, when it is killed.
 	until, killAt             time.Duration
 	started, paused, stopping bool
-	// wakeAt has the guard run from a time on, even if it has been paused.
-	wakeAt func(time.Duration)
+	pins                      pins
+	// unsettled are the processes that may yet stop themselves after the last resume, until settledAt.
+	unsettled []int
+	settledAt time.Duration
+	// These have the kernel continue the guard, and kill it.
+	wakeAfter, dieAfter func(time.Duration)
 	// failure says why the program could not start.
 	failure string
 }
@@ -66,13 +78,16 @@ func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) err
 	if err != nil {
 		return err
 	}
-	// The kernel sends the parent's death signal when the starting thread ends.
+	// The kernel sends the parent's death signal when the starting thread ends, and pins belong to one thread.
 	runtime.LockOSThread()
 	// A service manager signals every process. Only the holder acts on that.
 	_, restore := NotifyContext(context.Background(), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT)
 	defer restore()
-	g := &guard{family: adopt(), outcomes: to, wakeAt: newAlarm()}
+	// The kernel repeats no signal that is ignored.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGCONT)
+	g := &guard{family: adopt(), outcomes: to, pins: pins{}, wakeAfter: newAlarm(syscall.SIGCONT), dieAfter: newAlarm(syscall.SIGKILL)}
 	g.run(readOrders(from))
+	g.dieAfter(0)
 	g.killAll()
 	result := outcome{Failure: g.failure}
 	if g.status != nil {
@@ -101,8 +116,9 @@ func readOrders(from io.Reader) <-chan order {
 
 // run returns when whatever is left of the program is to be killed.
 func (g *guard) run(orders <-chan order) {
-	deaths := make(chan os.Signal, 1)
+	deaths, leftPaused := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(deaths, syscall.SIGCHLD)
+	signal.Notify(leftPaused, resumeSignal)
 	for {
 		wait := min(g.until-now(), sweepInterval)
 		switch {
@@ -121,6 +137,8 @@ func (g *guard) run(orders <-chan order) {
 			} else if !g.obey(o) {
 				return
 			}
+		case <-leftPaused:
+			g.paused = g.started
 		case <-deaths:
 		case <-time.After(wait):
 		}
@@ -137,7 +155,6 @@ func (g *guard) obey(o order) bool {
 	}
 	if o.Until != 0 {
 		g.until = o.Until - haltLead
-		g.wakeAt(g.until)
 	}
 	if o.Stop {
 		g.stop()
@@ -155,7 +172,11 @@ func (g *guard) stop() {
 
 // step brings the program in line with the clock, and reports whether it may live on.
 func (g *guard) step() bool {
-	mayRun := now() < g.until
+	left := g.until - now()
+	mayRun := left > 0
+	if mayRun {
+		g.setAlarms(left)
+	}
 	if !g.started {
 		return !g.stopping && (g.argv == nil || !mayRun || g.start())
 	}
@@ -169,12 +190,37 @@ func (g *guard) step() bool {
 	case empty, g.stopping && now() >= g.killAt:
 		return false
 	case !mayRun:
-		g.pause()
-	case g.paused:
-		g.signal(syscall.SIGCONT)
+		g.halt()
+	default:
+		g.letRun()
 	}
 	g.paused = !mayRun
 	return true
+}
+
+// setAlarms covers a guard that takes no further step, while its program has so much time left.
+func (g *guard) setAlarms(left time.Duration) {
+	left -= left / clock.SlewShare
+	g.wakeAfter(min(left, stoppedAfter))
+	g.dieAfter(max(left, frozenAfter))
+}
+
+func (g *guard) halt() {
+	// To find a large family on a busy machine may take longer than frozenAfter.
+	g.signalGroup(syscall.SIGSTOP)
+	g.dieAfter(0)
+	for pid := range g.pause() {
+		g.pins.pin(pid)
+	}
+}
+
+func (g *guard) letRun() {
+	g.pins.unpin()
+	if g.paused {
+		g.unsettled, g.settledAt = g.resume(), now()+settleTime
+	} else if now() < g.settledAt {
+		g.unsettled = resumeAgain(g.unsettled)
+	}
 }
 
 func (g *guard) start() bool {

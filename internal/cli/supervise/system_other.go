@@ -5,6 +5,7 @@ package supervise
 import (
 	"os"
 	"os/exec"
+	"syscall"
 	"time"
 )
 
@@ -14,7 +15,14 @@ func executable() (string, error) { return os.Executable() }
 func adoptOrphans() {}
 
 // newAlarm has no means outside Linux. There only the holder continues a paused guard.
-func newAlarm() (set func(at time.Duration)) { return func(time.Duration) {} }
+func newAlarm(syscall.Signal) (set func(after time.Duration)) { return func(time.Duration) {} }
+
+// pins have no means outside Linux. There anyone's SIGCONT lets a paused program run until the next sweep.
+type pins map[int]bool
+
+func (pins) pin(int) {}
+
+func (pins) unpin() {}
 
 func childFinder() func(parent int) []int { return scanProcesses() }
 

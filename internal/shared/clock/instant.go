@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// Instant is a moment by Go's monotonic clock, plus the time for which the machine has been suspended,
-// which that clock leaves out. It costs little more than [time.Now], and follows a test's fake clock.
+// Instant is a moment by Go's monotonic clock, plus the time that it has left out: in a suspend, or while a correction of
+// the date slowed it. So it may run fast, but never slow. It costs little more than [time.Now], and follows a test's fake clock.
 // The zero Instant precedes all others.
 type Instant struct{ shifted time.Time }
 
@@ -16,6 +16,23 @@ func Present() Instant {
 	now, slept := suspends().read()
 	return Instant{now.Add(slept)}
 }
+
+// InstantOf undoes [Instant.Time] for a function that calls it. The zero time gives the zero Instant.
+func InstantOf(read func() time.Time) Instant {
+	for {
+		slept := suspends().last.Load().slept
+		moment := read()
+		if moment.IsZero() {
+			return Instant{}
+		}
+		if suspends().last.Load().slept == slept {
+			return Instant{moment.Add(slept)}
+		}
+	}
+}
+
+// Left is the time until the instant.
+func (i Instant) Left() time.Duration { return i.Sub(Present()) }
 
 // Add returns the instant after d.
 func (i Instant) Add(d time.Duration) Instant { return Instant{i.shifted.Add(d)} }
@@ -29,7 +46,7 @@ func (i Instant) Before(other Instant) bool { return i.shifted.Before(other.shif
 // IsZero reports whether i is the zero Instant.
 func (i Instant) IsZero() bool { return i.shifted.IsZero() }
 
-// Time is the instant as a [time.Time], which is right until the next suspend.
+// Time is the instant as a [time.Time], which is right only for now.
 func (i Instant) Time() time.Time {
 	_, slept := suspends().read()
 	return i.shifted.Add(-slept)

@@ -1,0 +1,60 @@
+package supervise
+
+import (
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/shirou/gopsutil/v4/process"
+)
+
+// resumeSignal tells a guard that the guard of an outer hold has paused its program, and left it so.
+const resumeSignal = syscall.SIGUSR1
+
+// resume undoes pause, and returns the members that have children. Those come after their children, because a wrapper
+// such as su stops itself when it finds its child stopped. Another guard's program is left to that guard, whose lease may be over.
+func (f *family) resume() (parents []int) {
+	var guards []int
+	self, find := os.Getpid(), childFinder()
+	members := slices.Collect(descendants(self, f.spared, func(parent int) []int {
+		children := find(parent)
+		switch {
+		case parent == self || len(children) == 0:
+		case isGuard(parent):
+			guards = append(guards, parent)
+			return nil
+		default:
+			parents = append(parents, parent)
+		}
+		return children
+	}))
+	for _, pid := range slices.Backward(members) {
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
+	f.signalGroup(syscall.SIGCONT)
+	for _, pid := range guards {
+		_ = syscall.Kill(pid, resumeSignal)
+	}
+	return parents
+}
+
+// resumeAgain continues those of resume's parents that have stopped since, and returns those that are still there.
+// A wrapper that saw its child stop in the moment before it was paused itself acts on that only afterwards.
+func resumeAgain(parents []int) (left []int) {
+	for _, pid := range parents {
+		status, err := (&process.Process{Pid: int32(pid)}).Status()
+		if err != nil {
+			continue
+		}
+		left = append(left, pid)
+		if slices.Contains(status, process.Stop) {
+			_ = syscall.Kill(pid, syscall.SIGCONT)
+		}
+	}
+	return left
+}
+
+func isGuard(pid int) bool {
+	argv, _ := (&process.Process{Pid: int32(pid)}).CmdlineSlice()
+	return len(argv) > 1 && argv[0] == guardName && argv[1] == GuardCommand
+}
