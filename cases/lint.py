@@ -23,7 +23,12 @@ OTHER_LIBRARY = re.compile(r'(?:\.\.|cases)\W+(\w+)\W+lib"')
 def libraries_of(case: Path) -> str:
     """List the folders that a case imports from. It, or its area's library, may take that of another area."""
     own = case.parent / "lib"
-    lines = (line for file in [case, *own.glob("*.py")] for line in file.read_text().splitlines() if "sys.path" in line)
+    lines = (
+        line
+        for file in [case, *own.glob("*.py")]
+        for line in file.read_text().splitlines()
+        if "sys.path" in line
+    )
     named = [HERE / area / "lib" for line in lines for area in OTHER_LIBRARY.findall(line)]
     return ":".join(map(str, dict.fromkeys([*named, own, HERE / "lib", HERE.parent / "python"])))
 

@@ -25,7 +25,18 @@ MAIN_AREA, SHARE = "failover", 40
 # These fill their cores on purpose, so they run only when they are named, and alone.
 ALONE = "overload"
 # These areas kill a controller to stand for its machine's death, which no node can prove.
-SILENT_DEATHS = {"adoption", "clients", "disks", "failover", "fleet", "history", "moves", "reports", "restore", "wide"}
+SILENT_DEATHS = {
+    "adoption",
+    "clients",
+    "disks",
+    "failover",
+    "fleet",
+    "history",
+    "moves",
+    "reports",
+    "restore",
+    "wide",
+}
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
 

@@ -189,6 +189,7 @@ func (c *claim) hide(l *Lease) {
 	}
 	c.leaveQueue()
 	c.lease, l.withheld = l, c.withholds
+	l.answers = acquireName{c.id, c.date}
 }
 
 // reveal gives the controller the claim's lease, and what came with it.

@@ -20,6 +20,8 @@ type Lease struct {
 	// companions came with this lease in answer to its acquire.
 	companions []*Lease
 	kept       sync.Once
+	// answers names the acquire that was granted the lease, if any. The session's lock guards it.
+	answers acquireName
 	// asked says that an acquire has returned the lease, even if it was pushed.
 	asked atomic.Bool
 

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"time"
 
 	"example.com/kestrel/internal/shared/heldwrites"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // outsideWrites are those under a session's fences that are not its own requests. The session's lock guards them.
@@ -53,4 +55,36 @@ func (c *Client) noteWrite(key string, fence Fence, bytes int) (answered func())
 		s.unlock()
 	}
 	return heldwrites.Tell(key, uint64(fence), bytes)
+}
+
+// StandIn returns the node that the client uses while its first listed one does not serve it, if that is the given one.
+// Otherwise it is empty. Another process that writes under this one's leases can go there.
+func (c *Client) StandIn(addr string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if addr != c.listed[0] || c.current.addr == addr {
+		return ""
+	}
+	return c.current.addr
+}
+
+// reachForWrite is [Client.reach], but under `kestrel hold` it goes where that has taken its session.
+func (c *Client) reachForWrite(ctx context.Context) (*node, error) {
+	if !heldwrites.Held() {
+		return c.reach(ctx)
+	}
+	for began := time.Now(); time.Since(began) < firstContact && ctx.Err() == nil && c.life.Err() == nil; {
+		if n, err := c.node(heldwrites.StandIn(c.listed[0])); err == nil && ready(ctx, n.data) {
+			return n, nil
+		}
+		c.mu.Lock()
+		own := c.current
+		c.mu.Unlock()
+		if ready(ctx, own.data) {
+			break
+		}
+		c.leave(own)
+		sleep.For(ctx, redialPause)
+	}
+	return c.reach(ctx)
 }

@@ -21,6 +21,9 @@ func (s *Session) awaitPulse(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// TTL is how long the session may be silent: its controller's, or else the fleet's.
+func (s *Session) TTL() time.Duration { return s.controller.TTL }
+
 // Linger keeps the library from releasing the lease after a recall until done is called, as a
 // running Work does. It lets Notify leave the end of the work to someone else.
 func (l *Lease) Linger() (done func()) {

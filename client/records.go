@@ -46,7 +46,11 @@ func (c *Client) repeatAt(ctx context.Context, find nodeFinder, fallback error, 
 func (c *Client) once(ctx context.Context, call func(context.Context, kestrelv1.OwnershipClient) error) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	return callError(call(ctx, kestrelv1.NewOwnershipClient(c.Conn())), ErrUnknown)
+	n, err := c.reachForWrite(ctx)
+	if err != nil {
+		return err
+	}
+	return callError(call(ctx, kestrelv1.NewOwnershipClient(n.data)), ErrUnknown)
 }
 
 func checkKey(key string) error {

@@ -35,7 +35,8 @@ type Option func(*settings)
 // WithName sets what others see as the leader. The default is the host's name.
 func WithName(name string) Option { return func(s *settings) { s.name = name } }
 
-// WithStopTime sets how long the function may take to return: 0.5 s by default, and 8.3 s at most. A failover takes that much longer.
+// WithStopTime sets how long the function may take to return: 0.5 s by default, and 8.3 s at most. It is added to the
+// fleet's TTL, up to 10 s in all, so a failover takes that much longer.
 func WithStopTime(stopTime time.Duration) Option { return func(s *settings) { s.stopTime = stopTime } }
 
 // Run queues for a key, and calls lead once it has the lease. No two calls for one key overlap, in any programs,
@@ -57,9 +58,7 @@ func Run(ctx context.Context, kestrel *client.Client, key string, lead func(cont
 	if longest := limits.MaximumTTL - limits.DefaultTTL; c.stopTime <= 0 || c.stopTime > longest {
 		return fmt.Errorf("%w: a stop time is above 0 and at most %v, not %v", client.ErrInvalid, longest, c.stopTime)
 	}
-	session, err := insist(ctx, func() (*client.Session, error) {
-		return kestrel.Open(ctx, client.Controller{Name: c.name, TTL: limits.DefaultTTL + c.stopTime})
-	})
+	session, err := insist(ctx, func() (*client.Session, error) { return c.open(ctx, kestrel) })
 	if session == nil {
 		return err
 	}
@@ -96,6 +95,18 @@ type candidate struct {
 	finished bool
 }
 
+// open starts a session whose TTL is the fleet's plus the stop time, as far as the longest allows.
+func (c *candidate) open(ctx context.Context, kestrel *client.Client) (*client.Session, error) {
+	// A node tells the fleet's TTL only to a session that names none.
+	asking, err := kestrel.Open(ctx, client.Controller{Name: c.name})
+	if err != nil {
+		return nil, err
+	}
+	// It holds nothing, so after an error it may just as well expire.
+	_ = asking.Close(ctx)
+	return kestrel.Open(ctx, client.Controller{Name: c.name, TTL: min(asking.TTL()+c.stopTime, limits.MaximumTTL)})
+}
+
 func (c *candidate) campaign(ctx context.Context, session *client.Session, key string) error {
 	for !c.finished {
 		lease, err := insist(ctx, func() (*client.Lease, error) { return session.Acquire(ctx, key) })
@@ -122,7 +133,7 @@ func (c *candidate) reasonToStop(lease *client.Lease) error {
 	return nil
 }
 
-// serveTerm calls lead once. With a stop time of 0.5 s the TTL is 2.2 s. If renewals fail from 0 s on, the context ends
+// serveTerm calls lead once. With the defaults the TTL is 2.2 s. If renewals fail from 0 s on, the context ends
 // at 1.63 s, much as any lease's does, the deadline is at 2.13 s, and no successor starts before 2.2 s.
 func (c *candidate) serveTerm(ctx context.Context, lease *client.Lease) error {
 	inner, stop := context.WithCancelCause(ctx)

@@ -40,7 +40,7 @@ func agentCommand() *cobra.Command {
 			host.Custom = (&valuesFile{id: id, path: file}).read
 		}
 		if _, err := host.Measure(ctx); err != nil && !errors.Is(err, errUnsettled) {
-			return usagef("%w", err)
+			return unlessStopped(ctx, usagef("%w", err))
 		}
 		return host.Run(ctx, c.Client, func() error {
 			return c.print(map[string]string{"event": "reporting", "id": id}, "reporting as %s", id)

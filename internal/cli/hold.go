@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,9 +44,7 @@ func controllerFlags(command *cobra.Command) *client.Controller {
 }
 
 // closeTime is how long a command tries to close its session.
-func closeTime(ttl time.Duration) time.Duration {
-	return cmp.Or(ttl, limits.DefaultTTL)
-}
+func closeTime(session *client.Session) time.Duration { return max(session.TTL(), limits.DefaultTTL) }
 
 // printEvent prints a change to a lease. Only a grant shows the value.
 func (c *connection) printEvent(kind client.EventKind, lease *client.Lease) error {
@@ -86,13 +83,14 @@ func holdCommand() *cobra.Command {
 	controller := controllerFlags(command)
 	terms := holdFlags(command)
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
-		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: closeTime(controller.TTL)}
+		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer)}
 		controller.Notify, controller.Declines = h.notify, true
 		spoolOutput(command)
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
 		defer restore()
 		if len(args) > 1 {
 			h.writes = heldwrites.Listen()
+			h.writes.StandIn = c.StandIn
 			defer h.writes.Close()
 			if h.program, err = supervise.New(args[1:], append(c.environment(), h.writes.Setting())...); errors.As(err, new(*exec.Error)) {
 				return usagef("%w", err)
@@ -101,7 +99,7 @@ func holdCommand() *cobra.Command {
 			}
 			defer h.program.Stop()
 			controller.Work = h.work
-			h.closeTime += supervise.StopTime
+			h.closeTime = supervise.StopTime
 			if !c.json {
 				command.SetOut(command.ErrOrStderr())
 			}
@@ -173,6 +171,7 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
+	h.closeTime += closeTime(session)
 	lease, err := terms.take(ctx, bounded, session, h.record)
 	if err != nil {
 		err = unlessStopped(ctx, err)

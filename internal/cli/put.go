@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 
@@ -9,6 +10,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 func init() { commands = append(commands, putCommand, deleteCommand, handoffCommand) }
@@ -43,7 +45,11 @@ func putCommand() *cobra.Command {
 		case *file == "":
 			value = []byte(args[1])
 		default:
-			if value, err = readValue(*file, command.InOrStdin()); err != nil {
+			value, err = sleep.During(ctx, func() ([]byte, error) { return readValue(*file, command.InOrStdin()) })
+			if ctx.Err() != nil {
+				return fmt.Errorf("%w: stopped while reading the value, so nothing was written", client.ErrRefused)
+			}
+			if err != nil {
 				return err
 			}
 		}

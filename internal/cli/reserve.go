@@ -62,7 +62,7 @@ func (c *connection) reserve(ctx context.Context, controller client.Controller, 
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
-	defer func() { _ = closeSession(session, closeTime(controller.TTL)) }()
+	defer func() { _ = closeSession(session, closeTime(session)) }()
 	host, lease, err := session.Place(bounded, q, amounts, nil)
 	if err != nil {
 		return unlessStopped(ctx, err)
@@ -83,7 +83,7 @@ func (c *connection) reserve(ctx context.Context, controller client.Controller, 
 				return codedError{exitFenced, fmt.Errorf("the reservation of %q is lost", host.ID)}
 			}
 		case <-ctx.Done():
-			farewell, cancel := context.WithTimeout(context.Background(), closeTime(controller.TTL))
+			farewell, cancel := context.WithTimeout(context.Background(), closeTime(session))
 			// If this fails, the reservation ends with the session.
 			_ = lease.Delete(farewell)
 			cancel()

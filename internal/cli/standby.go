@@ -38,6 +38,6 @@ func standbyCommand() *cobra.Command {
 			_ = c.print(map[string]any{"event": "ready", "controller": name}, "ready as %s", name)
 		}
 		<-ctx.Done()
-		return closeSession(session, closeTime(controller.TTL))
+		return closeSession(session, closeTime(session))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -18,6 +19,9 @@ import (
 // The library's events come late, so they only say where to look. What is told is always a lease's present state.
 type beliefs struct {
 	out *outbox
+	// valuesAhead says that the program takes values before their grant. sending is held from the first of them until that.
+	valuesAhead bool
+	sending     sync.Mutex
 
 	// mu is held from reading a lease's state until the message is in the outbox.
 	mu      sync.Mutex
@@ -27,7 +31,7 @@ type beliefs struct {
 	finishing map[leaseName]func()
 	clock     reading
 	// deadline is the last one sent, and latest the highest under which any lease was believed.
-	deadline, latest time.Time
+	deadline, latest clock.Instant
 	// doubting says that a lease has been found in doubt since the last full scan began.
 	doubting bool
 	// closing has every lease recalled.
@@ -44,6 +48,8 @@ type belief struct {
 	leaving int
 	// noticed says that the library's Granted has come, which would otherwise introduce an ended lease again.
 	noticed bool
+	// askers counts the calls that the lease has answered, and asker is the last.
+	asker, askers uint64
 }
 
 type bundleName struct{ home, label string }
@@ -60,17 +66,20 @@ func (b *belief) ended() bool { return b.told == client.Lost || b.told == client
 // undecided says that the lease may look released and yet resume.
 func (b *belief) undecided() bool { return b.leaving > 0 || b.bundle.handoffs > 0 }
 
-func newBeliefs(out *outbox, clock reading) *beliefs {
-	return &beliefs{out: out, clock: clock, leases: map[leaseName]*belief{}, bundles: map[bundleName]*bundle{}, finishing: map[leaseName]func(){}}
+func newBeliefs(out *outbox, opening *request) *beliefs {
+	return &beliefs{
+		out: out, clock: opening.reading(), valuesAhead: opening.ValuesAhead,
+		leases: map[leaseName]*belief{}, bundles: map[bundleName]*bundle{}, finishing: map[leaseName]func(){},
+	}
 }
 
 // notice is the session's Notify.
 func (t *beliefs) notice(event client.Event) {
+	if event.Kind == client.Granted {
+		t.withRoom(event.Lease, func(ahead map[leaseName]bool) { t.introduce(event.Lease, ahead) })
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if event.Kind == client.Granted {
-		t.introduce(event.Lease)
-	}
 	b := t.leases[nameOf(event.Lease)]
 	if b == nil {
 		return
@@ -81,31 +90,6 @@ func (t *beliefs) notice(event client.Event) {
 		t.tell(b, client.Recalled)
 	}
 	t.review(b)
-}
-
-// introduce tells the program of a lease and its mates in one message, unless it knows of the lease.
-func (t *beliefs) introduce(lease *client.Lease) {
-	if t.leases[nameOf(lease)] != nil {
-		return
-	}
-	var added []*belief
-	var grants []grant
-	for _, mate := range lease.Mates() {
-		if t.leases[nameOf(mate)] != nil {
-			continue
-		}
-		b := t.add(mate)
-		if state, deadline := t.stateOf(mate); state == client.Resumed {
-			t.cover(deadline)
-			b.told = state
-		}
-		added = append(added, b)
-		grants = append(grants, grantOf(mate, b.told == client.Doubt))
-	}
-	t.out.send(object{"event": client.Granted, "leases": grants})
-	for _, b := range added {
-		t.review(b)
-	}
 }
 
 func (t *beliefs) add(lease *client.Lease) *belief {
@@ -131,8 +115,8 @@ func (t *beliefs) forget(b *belief) {
 }
 
 // stateOf returns the event that leads to a lease's present state. With Resumed, the deadline is the lease's.
-func (t *beliefs) stateOf(lease *client.Lease) (client.EventKind, time.Time) {
-	deadline := lease.Deadline()
+func (t *beliefs) stateOf(lease *client.Lease) (client.EventKind, clock.Instant) {
+	deadline := clock.InstantOf(lease.Deadline)
 	switch err := lease.Err(); {
 	case errors.Is(err, client.ErrLost):
 		return client.Lost, deadline
@@ -149,8 +133,8 @@ func (t *beliefs) stateOf(lease *client.Lease) (client.EventKind, time.Time) {
 
 // lags reports whether a deadline is about to pass while another is later. Say one cell's leases end in 40 ms and another's
 // in 1.5 s. The first are put in doubt now, and the deadline is raised. If all end in 40 ms, all get their full time.
-func lags(deadline, other time.Time) bool {
-	return deadline.Before(other) && time.Until(deadline) < earlyDoubt
+func lags(deadline, other clock.Instant) bool {
+	return deadline.Before(other) && deadline.Left() < earlyDoubt
 }
 
 // review tells the program whatever has become of a lease.
@@ -191,17 +175,17 @@ func (t *beliefs) tell(b *belief, kind client.EventKind) {
 }
 
 // cover makes the deadline safe for a lease that the program is about to believe in.
-func (t *beliefs) cover(deadline time.Time) {
+func (t *beliefs) cover(deadline clock.Instant) {
 	if t.deadline.IsZero() || deadline.Before(t.deadline) {
 		t.setDeadline(deadline)
 	}
 }
 
-func (t *beliefs) setDeadline(deadline time.Time) {
-	if deadline.After(t.latest) {
+func (t *beliefs) setDeadline(deadline clock.Instant) {
+	if t.latest.Before(deadline) {
 		t.latest = deadline
 	}
-	if !deadline.Equal(t.deadline) {
+	if deadline.Sub(t.deadline) != 0 {
 		t.deadline = deadline
 		t.sendDeadline()
 	}
@@ -211,18 +195,18 @@ func (t *beliefs) setDeadline(deadline time.Time) {
 func (t *beliefs) sendDeadline() {
 	var untilUs int64
 	if !t.deadline.IsZero() {
-		untilUs = t.clock.at(t.deadline)
+		untilUs = max(t.clock.at(t.deadline.Time()), 0)
 	}
 	t.out.send(object{"event": "deadline", "until_us": untilUs})
 }
 
 // observe takes a new reading of the program's clock, and answers it.
-func (t *beliefs) observe(clock reading) {
+func (t *beliefs) observe(latest reading) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// One that waited in the socket while the sidecar was paused would shorten the deadline by that pause.
-	if clock.clockUs >= t.clock.at(clock.received) {
-		t.clock = clock
+	if now := time.Now(); t.clock.at(now) <= latest.at(now) {
+		t.clock = latest
 	}
 	t.sendDeadline()
 }
@@ -236,19 +220,19 @@ func (t *beliefs) keepDeadline(ctx context.Context, session *client.Session) {
 	}
 }
 
-func near(deadline time.Time) bool { return time.Until(deadline) < 2*scanPeriod }
+func near(deadline clock.Instant) bool { return deadline.Left() < 2*scanPeriod }
 
 // scan sets the deadline to the first of those of the leases that stay believed, and returns it.
-func (t *beliefs) scan(session *client.Session) (first time.Time) {
+func (t *beliefs) scan(session *client.Session) (first clock.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if all := session.Deadline(); !t.doubting && !t.closing && !near(all) {
+	if all := clock.InstantOf(session.Deadline); !t.doubting && !t.closing && !near(all) {
 		t.setDeadline(all)
 		return all
 	}
-	var last time.Time
+	var last clock.Instant
 	for _, b := range t.leases {
-		if deadline := b.lease.Deadline(); b.told == client.Resumed && deadline.After(last) {
+		if deadline := clock.InstantOf(b.lease.Deadline); b.told == client.Resumed && last.Before(deadline) {
 			last = deadline
 		}
 	}
@@ -263,7 +247,7 @@ func (t *beliefs) scan(session *client.Session) (first time.Time) {
 		if b.told != client.Resumed {
 			continue
 		}
-		switch deadline := b.lease.Deadline(); {
+		switch deadline := clock.InstantOf(b.lease.Deadline); {
 		case deadline.IsZero():
 			t.review(b)
 		case lags(deadline, last):
@@ -275,22 +259,6 @@ func (t *beliefs) scan(session *client.Session) (first time.Time) {
 	}
 	t.setDeadline(first)
 	return first
-}
-
-// acquired returns the result of an acquire, once the program has been told of its leases.
-func (t *beliefs) acquired(leases ...*client.Lease) []grant {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var grants []grant
-	for _, lease := range leases {
-		// One that has ended may have been told of and forgotten.
-		if !lease.Deadline().IsZero() {
-			t.introduce(lease)
-		}
-		b := t.leases[nameOf(lease)]
-		grants = append(grants, grantOf(lease, b == nil || b.told != client.Resumed))
-	}
-	return grants
 }
 
 func (t *beliefs) find(name leaseName) (*belief, error) {
@@ -367,7 +335,19 @@ func (t *beliefs) timeLeft() time.Duration {
 	if len(t.finishing) == 0 {
 		return 0
 	}
-	return max(time.Until(t.latest), 0)
+	return max(t.latest.Left(), 0)
+}
+
+// unfinished reports whether the program has yet to finish with a recalled lease that can still be written.
+func (t *beliefs) unfinished() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name := range t.finishing {
+		if b := t.leases[name]; b != nil && !b.ended() {
+			return true
+		}
+	}
+	return false
 }
 
 // giveUp stops waiting for a program that is gone.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // connection is one socket of a program, with at most one session.
@@ -18,22 +20,29 @@ type connection struct {
 	*Server
 	socket  net.Conn
 	out     *outbox
-	greeted time.Time
+	greeted clock.Instant
 	// life ends when no more requests can come.
 	life    context.Context
+	hangUp  context.CancelFunc
 	session atomic.Pointer[session]
 
 	mu sync.Mutex
-	// running can cancel each unanswered call but the puts.
-	running map[uint64]context.CancelFunc
+	// running has each unanswered call but the puts.
+	running map[uint64]*runningCall
 	calls   sync.WaitGroup
+}
+
+type runningCall struct {
+	cancel context.CancelFunc
+	// withdrawn says that the program has no use for the answer.
+	withdrawn bool
 }
 
 func (s *Server) serve(serving context.Context, socket net.Conn) {
 	life, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
-	c := &connection{Server: s, socket: socket, out: newOutbox(), greeted: time.Now(), life: life, running: map[uint64]context.CancelFunc{}}
-	c.out.send(object{"event": "hello", "protocol": protocol, "timeout_ms": s.Timeout.Milliseconds()})
+	c := &connection{Server: s, socket: socket, out: newOutbox(), greeted: clock.Present(), life: life, hangUp: hangUp, running: map[uint64]*runningCall{}}
+	c.out.send(object{"event": "hello", "protocol": protocol, "revision": revision, "timeout_ms": s.Timeout.Milliseconds()})
 	var reader, writer sync.WaitGroup
 	writer.Go(func() { c.out.writeTo(socket) })
 	reader.Go(func() {
@@ -45,6 +54,7 @@ func (s *Server) serve(serving context.Context, socket net.Conn) {
 	case <-life.Done():
 	case <-serving.Done():
 		if session := c.session.Load(); session != nil {
+			session.awaitWork()
 			// After an error the records pass on when they expire.
 			_ = session.close(context.Background())
 		}
@@ -55,6 +65,7 @@ func (s *Server) serve(serving context.Context, socket net.Conn) {
 	reader.Wait()
 	var ending sync.WaitGroup
 	if session := c.session.Load(); session != nil {
+		defer session.program.close()
 		ending.Go(session.abandon)
 	}
 	c.calls.Wait()
@@ -89,7 +100,12 @@ func (c *connection) begin(r *request) error {
 	case "open":
 		return c.open(r)
 	case "cancel":
-		c.cancel(r.ID)
+		c.cancel(r.ID, false)
+		return nil
+	case "withdraw":
+		if !c.cancel(r.ID, true) {
+			c.withdraw(r.ID)
+		}
 		return nil
 	}
 	if call := clientCalls[r.Call]; call != nil {
@@ -104,7 +120,11 @@ func (c *connection) begin(r *request) error {
 	case step != nil:
 		return step(s, r)
 	}
-	return c.start(r, func(ctx context.Context) (any, error) { return call(s, ctx, r) })
+	return c.start(r, func(ctx context.Context) (any, error) {
+		result, err := call(s, ctx, r)
+		s.beliefs.noteAnswer(r.ID, result)
+		return result, err
+	})
 }
 
 func (c *connection) start(r *request, call func(context.Context) (any, error)) error {
@@ -117,13 +137,17 @@ func (c *connection) start(r *request, call func(context.Context) (any, error)) 
 		return fmt.Errorf("%w: the connection has %d calls unanswered", client.ErrRefused, mostCalls)
 	}
 	ctx, cancel := c.bound(r)
-	c.running[r.ID] = cancel
+	running := &runningCall{cancel: cancel}
+	c.running[r.ID] = running
 	c.calls.Go(func() {
 		defer cancel()
 		result, err := call(ctx)
 		c.mu.Lock()
 		delete(c.running, r.ID)
 		c.mu.Unlock()
+		if running.withdrawn {
+			c.withdraw(r.ID)
+		}
 		c.out.send(answerOf(r.ID, result, err))
 	})
 	return nil
@@ -136,11 +160,21 @@ func (c *connection) bound(r *request) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.life, milliseconds(r.TimeoutMs))
 }
 
-func (c *connection) cancel(id uint64) {
+// cancel reports whether the call is still running.
+func (c *connection) cancel(id uint64, withdrawn bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cancel := c.running[id]; cancel != nil {
-		cancel()
+	running := c.running[id]
+	if running != nil {
+		running.withdrawn = running.withdrawn || withdrawn
+		running.cancel()
+	}
+	return running != nil
+}
+
+func (c *connection) withdraw(id uint64) {
+	if s := c.session.Load(); s != nil {
+		s.beliefs.withdraw(id)
 	}
 }
 
@@ -153,7 +187,10 @@ func (c *connection) open(r *request) error {
 	}
 	ctx, cancel := c.bound(r)
 	defer cancel()
-	s := &session{beliefs: newBeliefs(c.out, r.reading()), pulse: newPulse(), connected: c.life}
+	s := &session{beliefs: newBeliefs(c.out, r), pulse: newPulse(), connected: c.life}
+	// No event may overtake the answer.
+	s.beliefs.mu.Lock()
+	defer s.beliefs.mu.Unlock()
 	opened, err := c.Client.Open(ctx, client.Controller{
 		Name: r.Name, TTL: milliseconds(r.TTLMs), Pool: r.Pool, Capacity: r.Capacity, Failback: r.Failback, Declines: r.Declines,
 		Delegates: true, Notify: s.beliefs.notice, Pulse: s.pulse.await,
@@ -168,7 +205,17 @@ func (c *connection) open(r *request) error {
 	c.session.Store(s)
 	c.out.send(answerOf(r.ID, object{"site": opened.Site()}, nil))
 	c.calls.Go(func() { s.beliefs.keepDeadline(c.life, opened) })
+	c.calls.Go(func() { c.endWith(s.program) })
 	return nil
+}
+
+// endWith ends the connection when its program has ended. That program's children may keep the socket open.
+func (c *connection) endWith(program *process) {
+	for program != nil && sleep.For(c.life, scanPeriod) {
+		if program.awaitEnd(0) {
+			c.hangUp()
+		}
+	}
 }
 
 var errNoClock = invalidf("clock_us must be a positive reading of the program's clock")

@@ -12,7 +12,8 @@ import (
 )
 
 // protocol changes only if a program that follows the manual would break.
-const protocol = 1
+// revision counts its additions, which a library may use once the greeting has named them.
+const protocol, revision = 1, 1
 
 // leaseName is how both sides name a lease.
 type leaseName struct {
@@ -51,6 +52,8 @@ type request struct {
 	Declines bool   `json:"declines"`
 	PID      int    `json:"pid"`
 
+	ValuesAhead bool `json:"values_ahead"`
+
 	mutation
 	Mutations []struct {
 		mutation
@@ -78,12 +81,12 @@ type request struct {
 	Hosts   []hostReport     `json:"hosts"`
 	AgeMs   uint32           `json:"age_ms"`
 
-	received time.Time
+	received stopwatch
 }
 
 // parse returns a request even with an error, with its ID if that could be read.
 func parse(line []byte) (*request, error) {
-	r := &request{received: time.Now()}
+	r := &request{received: startStopwatch()}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(r); err != nil {
@@ -96,24 +99,6 @@ func parse(line []byte) (*request, error) {
 		return r, invalidf("the request is not UTF-8")
 	}
 	return r, nil
-}
-
-// Two clocks of one machine may differ in rate by one part in driftShare, which is twice what NTP slews.
-const driftShare = 1000
-
-// reading ties the program's clock to the sidecar's.
-type reading struct {
-	clockUs  int64
-	received time.Time
-}
-
-func (r *request) reading() reading { return reading{r.ClockUs, r.received} }
-
-// at is a lower bound on the program's clock at a moment. Say the program reads 7.0 s, and is paused for 3 s before
-// it sends that. A deadline 1.5 s after the arrival becomes 8.5 s, where 11.5 s would be true: delay only shortens it.
-func (r reading) at(moment time.Time) (clockUs int64) {
-	since := moment.Sub(r.received)
-	return r.clockUs + (since - since.Abs()/driftShare).Microseconds()
 }
 
 type grant struct {

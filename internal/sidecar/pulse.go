@@ -32,6 +32,12 @@ func (p *pulse) note(read uint64) {
 	p.next = make(chan struct{})
 }
 
+func (p *pulse) silence() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.last)
+}
+
 func (p *pulse) await(ctx context.Context) {
 	p.mu.Lock()
 	last, next := p.last, p.next

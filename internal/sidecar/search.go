@@ -148,7 +148,7 @@ func names(gaps []client.Gap) []string {
 
 // report counts the reports' age from the greeting, so that time in the socket of a paused sidecar is part of it.
 func (c *connection) report(ctx context.Context, r *request) (any, error) {
-	measured := c.greeted.Add(-milliseconds(r.AgeMs))
+	measured := c.greeted.Add(-milliseconds(r.AgeMs)).Time()
 	reports := make([]client.HostReport, len(r.Hosts))
 	for i, h := range r.Hosts {
 		reports[i] = client.HostReport{ID: h.ID, Attrs: h.Attrs, Labels: h.Labels, Last: h.Last, Measured: measured}

@@ -153,6 +153,18 @@ func (s *session) prepareHandoff(ctx context.Context, r *request) (any, error) {
 	return nil, b.lease.PrepareHandoff(ctx, r.To)
 }
 
+// awaitWork recalls every lease, and waits until the program has finished with them or has been silent for its TTL.
+// A program's own close cannot wait so, since it may come from that very work.
+func (s *session) awaitWork() {
+	s.beliefs.recallAll()
+	// After an error the other records pass on with the close.
+	drain := time.AfterFunc(slowWork, func() { _ = s.Drain(s.connected) })
+	defer drain.Stop()
+	for s.beliefs.unfinished() && s.pulse.silence() < s.TTL() && sleep.For(s.connected, time.Millisecond) {
+		continue
+	}
+}
+
 // close passes the records on once the program has stopped believing. The library's own grace would not do: a
 // paused program with a TTL of 10 s outlasts it.
 func (s *session) close(ctx context.Context) error {
@@ -173,7 +185,6 @@ func (s *session) close(ctx context.Context) error {
 // abandon ends the session of a connection that has ended. That alone proves nothing: the program may have lost
 // the socket to a proxy or a stray close, and still act until its deadline.
 func (s *session) abandon() {
-	defer s.program.close()
 	s.beliefs.recallAll()
 	ended := s.program.awaitEnd(s.beliefs.timeLeft())
 	if !ended {

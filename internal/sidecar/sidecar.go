@@ -16,14 +16,10 @@ package sidecar
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"example.com/kestrel/client"
@@ -39,6 +35,8 @@ const (
 	hurriedPeriod = 10 * time.Millisecond
 	// A lease that holds the deadline back is put in doubt this long before that passes, so that the others are not.
 	earlyDoubt = 50 * time.Millisecond
+	// A stopping sidecar drains a session whose work takes over slowWork, so that it holds up no other record.
+	slowWork = 5 * time.Second
 	// farewellTime is how long a program has to read the last messages of its connection.
 	farewellTime = time.Second
 	// acceptPause follows a failure to accept, as when descriptors have run out.
@@ -61,63 +59,19 @@ type Server struct {
 	Log     *slog.Logger
 }
 
-// Serve returns once ctx has ended and each session has been closed in order.
+// Serve takes a listener from [Listen]. It returns once ctx has ended and each session has been closed in order.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	context.AfterFunc(ctx, func() { listener.Close() })
-	defer listener.Close()
 	var connections sync.WaitGroup
 	defer connections.Wait()
+	file := keepSocket(listener)
+	defer file.close()
 	for ctx.Err() == nil {
-		socket, err := listener.Accept()
+		socket, err := file.accept(ctx)
 		if err == nil {
 			connections.Go(func() { s.serve(ctx, socket) })
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			s.Log.Warn("cannot accept a program", "error", err)
 			sleep.For(ctx, acceptPause)
 		}
 	}
-}
-
-// Listen makes a socket with the given permissions. It replaces one that a killed sidecar has left, and nothing else.
-func Listen(path string, mode fs.FileMode) (net.Listener, error) {
-	if path == "" || strings.HasPrefix(path, "@") {
-		return nil, fmt.Errorf("%w: the socket must be a file, whose permissions say who may use it", client.ErrInvalid)
-	}
-	if err := removeStale(path); err != nil {
-		return nil, err
-	}
-	// Linux gives the file the socket's own mode, so it is never open to others.
-	private := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { _ = syscall.Fchmod(int(fd), 0o600) })
-	}}
-	listener, err := private.Listen(context.Background(), "unix", path)
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(path, mode); err != nil {
-		listener.Close()
-		return nil, err
-	}
-	return listener, nil
-}
-
-func removeStale(path string) error {
-	info, err := os.Lstat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return err
-	case info.Mode().Type() != fs.ModeSocket:
-		return fmt.Errorf("%s exists, and is no socket", path)
-	}
-	socket, err := net.Dial("unix", path)
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		return os.Remove(path)
-	}
-	if err != nil {
-		return err
-	}
-	socket.Close()
-	return fmt.Errorf("another process serves %s", path)
 }

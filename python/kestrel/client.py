@@ -216,12 +216,14 @@ class Client:
 
         Unless the report is the last, the node expects another each second, and flags the site if none comes.
         """
-        measured = now()
-        clock = self.transport.call("HostSearch/Report", {})["clock"]
+        measured, deadline = now(), self.transport.deadline()
+        clock = self.transport.call("HostSearch/Report", {}, deadline)["clock"]
         # The reading is younger than the values by as much as the node kept us waiting.
         clock["microseconds"] = int(clock["microseconds"]) - int((now() - measured) * 1e6 * _DRIFT)
         hosts = [{"id": host, "attrs": dict(attrs), "labels": dict(labels or {}), "last": last}]
-        if not self.transport.call("HostSearch/Report", {"clock": clock, "hosts": hosts})["accepted"]:
+        if not self.transport.call("HostSearch/Report", {"clock": clock, "hosts": hosts}, deadline)[
+            "accepted"
+        ]:
             # Its values are dropped, but it announces or retires the host all the same.
             raise (Unknown if last else Refused)("the report took too long to arrive: measure again")
 

@@ -8,6 +8,8 @@ class Error(Exception):
 
     # Whether an acquire ran into its session's own dealings, so that another will soon fare better.
     ask_again = False
+    # Whether the node says that it is stopping or starting.
+    unavailable = False
 
 
 class Unknown(Error):
@@ -54,6 +56,7 @@ class Compacted(Refused):
     """A watch or a feed starts before the oldest change that is kept."""
 
 
+_UNAVAILABLE = 14
 # Each of the API's failure reasons has a gRPC status code of its own, but for EXISTS.
 _BY_CODE: dict[int, type[Error]] = {
     3: Invalid,
@@ -76,4 +79,5 @@ def from_status(status: dict[str, Any]) -> Error:
         kind = OverQuota
     error = kind(status.get("message", ""))
     error.ask_again = any(detail.get("ask_again") for detail in status.get("details", ()))
+    error.unavailable = status.get("code") == _UNAVAILABLE
     return error

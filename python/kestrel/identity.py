@@ -1,6 +1,5 @@
 """An identity's folder, as `kestrel cert issue` writes it, and connections that follow it."""
 
-import http.client
 import math
 import os
 import re
@@ -12,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from .clock import now
+from .connection import Connection
 from .errors import Invalid
 
 _FILES = ("ca.crt", "ca.crl", "tls.crt", "tls.key")
@@ -52,7 +52,7 @@ class Identity:
             context = ssl.create_default_context(cafile=self._folder / "ca.crt")
             certificate, key = self._folder / "tls.crt", self._folder / "tls.key"
             try:
-                pair = certificate.read_bytes(), key.read_bytes()
+                pair = certificate.read_bytes(), _read_key(key)
                 context.load_cert_chain(certificate, key)
             except OSError:
                 # The old pair serves until the new one is whole, with the authorities as they are now.
@@ -79,18 +79,19 @@ class Identity:
         return serial in self._revoked
 
 
-class IdentityConnection(http.client.HTTPSConnection):
+class IdentityConnection(Connection):
     """Sends nothing to a revoked node, and makes no request under files that were replaced a second ago."""
 
     def __init__(self, address: str, timeout: float, identity: Identity) -> None:
         # Only connect sets a context that is used.
-        super().__init__(address, timeout=timeout, context=ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        super().__init__(address, timeout, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
         self._identity = identity
         self._serial = 0
 
     def connect(self) -> None:
         self._context = self._identity.context()
         super().connect()
+        assert isinstance(self.sock, ssl.SSLSocket)
         self._serial = int(str((self.sock.getpeercert() or {})["serialNumber"]), 16)
         self.check_node()
 
@@ -109,6 +110,14 @@ class IdentityConnection(http.client.HTTPSConnection):
         if self._identity.revokes(self._serial):
             self.close()
             raise ssl.SSLError(f"the node's certificate {self._serial:x} is revoked")
+
+
+def _read_key(path: Path) -> bytes:
+    if (mode := path.stat().st_mode & 0o777) & 0o027:
+        raise PermissionError(
+            f"the private key {path} is open to other users (mode {mode:04o}): chmod 600 it"
+        )
+    return path.read_bytes()
 
 
 def _authorities(context: ssl.SSLContext) -> set[bytes]:

@@ -4,13 +4,15 @@ import secrets
 import threading
 import time
 from base64 import b64encode
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
 from .clock import now
-from .errors import Error, Fenced, NotFound, Unknown, VersionMismatch
-from .transport import Message, cut_short
+from .deadline import Deadline
+from .errors import Error, Fenced, NotFound, Refused, Unknown, VersionMismatch
+from .transport import Message, away, cut_short
 
 if TYPE_CHECKING:
     from .session import Session
@@ -43,7 +45,7 @@ class Lease:
     _attachment: Attachment = field(repr=False)
     _ended: bool = False
     _sequence: int = 0
-    _writing: threading.Lock = field(default_factory=threading.Lock, repr=False)
+    _writing: "threading.RLock" = field(default_factory=threading.RLock, repr=False)
     recalled: bool = False
     # The rest of a bundle that came with this lease. Releasing it releases them.
     mates: list["Lease"] = field(default_factory=list, repr=False)
@@ -58,7 +60,7 @@ class Lease:
         """Whether the lease is over for good."""
         if self._session._forked:
             return True
-        with self._session._changed:
+        with self._session._lock:
             return self._ended or self._attachment.ended or self._session._closed.is_set()
 
     @property
@@ -67,7 +69,7 @@ class Lease:
         if self._session._forked:
             return False
         # Without the lock this could read the deadline of an attachment that the lease has just left.
-        with self._session._changed:
+        with self._session._lock:
             return not self.lost and not self.recalled and now() < self._deadline
 
     @property
@@ -81,7 +83,10 @@ class Lease:
     def put(self, value: bytes, *, if_version: int | None = None) -> int:
         """Save a value and return the new version. After Unknown it never overtakes a later put."""
         self._session._refuse_if_forked()
-        with self._writing:
+        deadline = self._session._transport.deadline()
+        try:
+            if not self._writing.acquire(timeout=deadline.left()):
+                raise Refused("the lease's earlier writes have not finished")
             self._sequence += 1
             mutation = {
                 "key": self.key,
@@ -90,39 +95,54 @@ class Lease:
                 "expected_version": if_version,
                 "sequence": self._sequence,
             }
-            try:
-                return int(self._write(mutation)["versions"][0])
-            except Fenced:
-                with self._session._changed:
-                    self._session._drop(self)
-                raise
+            return int(self._write(mutation, deadline)["versions"][0])
+        except Fenced:
+            with self._session._lock:
+                self._session._drop(self)
+            raise
+        finally:
+            # Only the lock knows whether a signal's handler raised before it was taken, or just after.
+            with suppress(RuntimeError):
+                self._writing.release()
 
-    def _write(self, mutation: Message) -> Message:
-        """Send a write again if its connection is closed. Only the cell's own word can then refuse it."""
-        send = partial(
-            self._session._call, "Batch", mutations=[mutation], request_id=secrets.randbits(63) | 1
-        )
-        attempt = 0
+    def _write(self, mutation: Message, deadline: Deadline) -> Message:
+        """Send a write again if its connection is closed, or while its node restarts and the lease lasts.
+
+        Once an attempt may have applied, only the cell's own word can refuse it.
+        """
+        request_id, open_attempts = secrets.randbits(63) | 1, 0
         while True:
-            attempt += 1
             try:
-                return send(retry=attempt > 1)
+                return self._session._call(
+                    "Batch",
+                    deadline=deadline,
+                    mutations=[mutation],
+                    request_id=request_id,
+                    retry=open_attempts > 0,
+                )
             except (Fenced, NotFound, VersionMismatch):
                 raise
             except Error as error:
-                if cut_short(error) and attempt < _WRITE_ATTEMPTS:
-                    time.sleep(_REWRITE_SECONDS * (attempt - 1))
-                elif attempt > 1:
+                earlier = open_attempts
+                open_attempts += isinstance(error, Unknown)
+                lasts = not self.lost and now() < self._deadline
+                passing = cut_short(error) and open_attempts < _WRITE_ATTEMPTS or away(error) and lasts
+                if passing and deadline.left() > _REWRITE_SECONDS:
+                    time.sleep(0 if open_attempts and not earlier else _REWRITE_SECONDS)
+                elif earlier:
                     raise Unknown(f"an attempt may have applied; then {error}") from error
                 else:
                     raise
 
     def release(self) -> None:
         """Give the record up. With mates, all pass to their pool. After Unknown the session keeps trying."""
+        self._release(self._session._transport.deadline())
+
+    def _release(self, deadline: Deadline) -> None:
         session = self._session
         if session._forked:
             return
-        with session._changed:
+        with session._lock:
             # An ended lease may be on its way back with its bundle, which a second release could split.
             leases = [lease for lease in (self, *self.mates) if not lease._ended]
             fences = {lease.key: lease.fence for lease in leases}
@@ -133,11 +153,11 @@ class Lease:
             if not goes_with_close:
                 session._owe(fences)
         if goes_with_close:
-            session._await_close()
+            session._await_close(deadline)
             return
         release = partial(session._release, fences, self.recalled or leases != [self])
         try:
-            release()
+            release(deadline=deadline)
         except Error as error:
             session._undoer.later(fences, release)
             raise Unknown(f"the release of {self.key!r} goes on: {error}") from error

@@ -1,6 +1,7 @@
 """Reservations of parts of hosts, in the form that docs/placement.md gives."""
 
 import contextlib
+import copy
 import random
 import re
 import secrets
@@ -42,6 +43,8 @@ def reserve(
 
     prefix = f"{home}/reserved/{host.id.replace('%', '%25').replace('/', '%2F')}/"
     key = prefix + secrets.token_hex(8) + "".join(f",{name}={amounts[name]}" for name in sorted(amounts))
+    client = copy.copy(client)
+    client.transport = client.transport.for_one_call()
     lease = _create(client, session, key, value)
     try:
         reserved, ended = _others(client, prefix, key)
@@ -51,7 +54,7 @@ def reserve(
         _sweep(client, ended[:_SWEPT_AT_ONCE])
     except BaseException:
         with contextlib.suppress(Error):
-            lease.release()
+            lease._release(client.transport.deadline())
         raise
     return lease
 
@@ -61,7 +64,7 @@ def _create(client: Client, session: Session, key: str, value: bytes) -> Lease:
     ended = None
     while True:
         try:
-            return session.create(key, value)
+            return session._create(key, value, client.transport.deadline())
         except OverQuota:
             if ended is None:
                 _, ended = _others(client, key.partition("/")[0] + "/reserved/", key)

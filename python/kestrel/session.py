@@ -14,11 +14,13 @@ from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing, suppress
 from functools import partial
-from http.client import HTTPConnection
 
+from . import threads
 from .claim import Claim
 from .client import Client
 from .clock import now
+from .connection import Connection
+from .deadline import Deadline
 from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
 from .lease import Attachment, Lease
 from .stall import Stall
@@ -52,12 +54,14 @@ class Session:
         # Held while a node is asked to close the session, which it can confirm only once.
         self._closing, self._close_confirmed = threading.RLock(), False
         self._close_tried = threading.Event()
-        self._stream: HTTPConnection | None = None
-        self._changed = threading.Condition()
+        self._stream: Connection | None = None
+        # A signal's handler can raise just after a condition has taken its lock, so that is taken directly.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._attachments: dict[str, Attachment] = {}
         self._leases: dict[str, Lease] = {}
         self._claims: dict[int, Claim] = {}
-        self._undoer = Undoer(self._changed, self._closed)
+        self._undoer = Undoer(self._lock, self._changed, self._closed)
         self._cancelling: set[int] = set()
         # Where each moving home's leases wait for its next cell. No cell knows of it, so nothing extends it.
         self._moving: dict[str, Attachment] = {}
@@ -67,8 +71,12 @@ class Session:
         self._ttl: float = opened["ttl_ms"] / 1000
         self._renewal_period: float = opened["renewal_period_ms"] / 1000
         self._stall = Stall(self._transport, self._token, self._ttl)
-        for loop in self._renew, self._read_events:
-            threading.Thread(target=loop, daemon=True).start()
+        try:
+            threads.start(self._renew)
+            threads.start(self._read_events)
+        except BaseException:
+            self._closed.set()
+            raise
 
     def acquire(self, key: str, *, wait: bool = False, if_exists: bool = False) -> Lease:
         """Take a record's lease, or raise Held. With wait, queue for it without a time limit.
@@ -83,7 +91,10 @@ class Session:
 
     def create(self, key: str, value: bytes) -> Lease:
         """Make a record with a value and take its lease, or raise Exists. After Unknown it may exist."""
-        return self._acquire(key, {"create": {"value": b64encode(value).decode()}})
+        return self._create(key, value, self._transport.deadline())
+
+    def _create(self, key: str, value: bytes, deadline: Deadline) -> Lease:
+        return self._acquire(key, {"create": {"value": b64encode(value).decode()}}, deadline)
 
     def create_bundle(self, label: str, values: Mapping[str, bytes]) -> Lease:
         """Create records of one home that move as one, all or none. The rest are the first one's mates."""
@@ -110,9 +121,9 @@ class Session:
         if self._forked:
             raise Refused("the session belongs to the process that opened it; open another after a fork")
 
-    def _acquire(self, key: str, terms: Message) -> Lease:
+    def _acquire(self, key: str, terms: Message, deadline: Deadline | None = None) -> Lease:
         self._refuse_if_forked()
-        deadline = None if terms.get("queue") else time.monotonic() + self._transport.timeout
+        deadline = None if terms.get("queue") else deadline or self._transport.deadline()
         # The requests so far that may have applied. Each has been cancelled.
         made: list[Claim] = []
         try:
@@ -126,9 +137,9 @@ class Session:
                 raise Unknown(f"a request for {key!r} may have applied; then {error}") from error
             raise
 
-    def _try(self, key: str, terms: Message, deadline: float | None, made: list[Claim]) -> Lease | None:
+    def _try(self, key: str, terms: Message, deadline: Deadline | None, made: list[Claim]) -> Lease | None:
         """Make one request, and return its lease, or None if another is needed. Cancel what is left of it."""
-        with self._changed:
+        with self._lock:
             self._await_turn(key, deadline)
             claim = Claim(key, terms, self._sequence + 1)
             self._claims[claim.id] = claim
@@ -145,7 +156,7 @@ class Session:
                 return None
             raise
         finally:
-            with self._changed:
+            with self._lock:
                 if self._claims.pop(claim.id, None) and not refused:
                     made.append(claim)
                     self._cancel(claim)
@@ -154,7 +165,7 @@ class Session:
         """End every lease, and pass each record to its queue or pool."""
         if self._forked:
             return
-        with self._changed:
+        with self._lock:
             self._closed.set()
             for attachment in self._attachments.values():
                 attachment.ended = True
@@ -162,10 +173,11 @@ class Session:
                 with suppress(OSError):
                     stream.shutdown(socket.SHUT_RDWR)
             self._changed.notify_all()
+        deadline = self._transport.deadline()
         try:
             with self._closing:
                 if not self._close_confirmed:
-                    self._call("CloseSession")
+                    self._call("CloseSession", deadline=deadline)
                     self._close_confirmed = True
         except Refused as error:
             raise Unknown(
@@ -174,8 +186,8 @@ class Session:
         finally:
             self._close_tried.set()
 
-    def _await_close(self) -> None:
-        if not (self._close_tried.wait(self._transport.timeout) and self._close_confirmed):
+    def _await_close(self, deadline: Deadline) -> None:
+        if not (self._close_tried.wait(deadline.left()) and self._close_confirmed):
             raise Unknown("the record passes on with its session's close, which is not confirmed")
 
     def __enter__(self) -> "Session":
@@ -184,25 +196,30 @@ class Session:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _await_turn(self, key: str, deadline: float | None) -> None:
+    def _await_turn(self, key: str, deadline: Deadline | None) -> None:
         """Wait until the session has given a key back, so that the next request does not run into it."""
         timely = self._wait_for(lambda: not self._undoer.busy(key) or self._closed.is_set(), deadline)
         if self._closed.is_set():
             raise Refused("the session is closed")
-        if not timely or (deadline is not None and time.monotonic() > deadline):
+        if not timely or deadline and not deadline.left():
             raise Refused(f"an earlier request of this session for {key!r} is not settled")
 
-    def _wait_for(self, condition: Callable[[], bool], deadline: float | None) -> bool:
-        return self._changed.wait_for(condition, None if deadline is None else deadline - time.monotonic())
+    def _wait_for(self, condition: Callable[[], bool], deadline: Deadline | None) -> bool:
+        return self._changed.wait_for(condition, deadline.left() if deadline else None)
 
-    def _attempt(self, claim: Claim, deadline: float | None) -> Lease | None:
+    def _attempt(self, claim: Claim, deadline: Deadline | None) -> Lease | None:
         """Return the lease once it is held, and forget the claim. None says that it has come to nothing."""
         sent = now()
         with self._stall.acquiring():
             answer = self._call(
-                "Acquire", key=claim.key, request_id=claim.id, renewal=claim.date, **claim.terms
+                "Acquire",
+                deadline=deadline,
+                key=claim.key,
+                request_id=claim.id,
+                renewal=claim.date,
+                **claim.terms,
             )
-        with self._changed:
+        with self._lock:
             attachment = claim.accepted = self._attachment(answer["cursor"]) or Attachment(0, ended=True)
             claim.epoch = int(answer.get("epoch", 0))
             if answer["fresh"]:
@@ -233,8 +250,8 @@ class Session:
             if mate._bundle == lease._bundle and _home(key) == home and mate is not lease and not mate.lost
         ]
 
-    def _call(self, method: str, **request: object) -> Message:
-        return self._transport.call(f"Ownership/{method}", {"session": self._token, **request})
+    def _call(self, method: str, *, deadline: Deadline | None = None, **request: object) -> Message:
+        return self._transport.call(f"Ownership/{method}", {"session": self._token, **request}, deadline)
 
     def _owe(self, debts: Debts) -> None:
         self._undoer.begin(debts)
@@ -246,7 +263,7 @@ class Session:
             with suppress(Invalid):
                 answer = self._call("Cancel", key=claim.key, request_id=claim.id, renewal=claim.date)
                 claim.undone = not answer.get("late")
-            with self._changed:
+            with self._lock:
                 self._cancelling.discard(claim.id)
 
         for lease in claim.leases:
@@ -255,16 +272,22 @@ class Session:
         self._owe({claim.key: None})
         self._undoer.later({claim.key: None}, cancel)
 
-    def _release(self, fences: Mapping[str, int], to_pool: bool, declined: bool = False) -> None:
+    def _release(
+        self,
+        fences: Mapping[str, int],
+        to_pool: bool,
+        declined: bool = False,
+        deadline: Deadline | None = None,
+    ) -> None:
         """End leases of one bundle in one step. That one of them is over says nothing of the others."""
-        left = list(fences.items())
+        left, deadline = list(fences.items()), deadline or self._transport.deadline()
         # This client has no use for a record that comes back because its request has given up.
         terms = {"to_pool": to_pool, "no_return": to_pool, "declined": declined}
         while left:
             (key, fence), *left = left
             with suppress(Fenced, NotFound):
                 mates = [number for _, number in left]
-                self._call("Release", key=key, fence=fence, bundle_fences=mates, **terms)
+                self._call("Release", deadline=deadline, key=key, fence=fence, bundle_fences=mates, **terms)
                 return
 
     def _give_back(self, grants: Iterable[tuple[str, str, int]]) -> None:
@@ -276,8 +299,8 @@ class Session:
             self._owe(fences)
             self._undoer.later(fences, partial(self._release, fences, to_pool=True, declined=True))
 
-    def _reopen(self, connection: HTTPConnection) -> None:
-        with self._changed:
+    def _reopen(self, connection: Connection) -> None:
+        with self._lock:
             cursors = [
                 {"cell": cell, "attachment": attachment.number, "position": attachment.position}
                 for cell, attachment in self._attachments.items()
@@ -335,9 +358,16 @@ class Session:
                     self._stall.renewed()
                     self._confirm(answer["confirmations"], sent)
                     age = now() - sent[sequence]
-                    self._closed.wait(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))
+                    self._rest(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))
             self._stall.stumble()
-            self._closed.wait(self._renewal_period)
+            self._rest(self._renewal_period)
+
+    def _rest(self, seconds: float) -> None:
+        """Wait for the next renewal, and see to those that may wait for a date or for a thread."""
+        with self._lock:
+            self._changed.notify_all()
+            self._undoer.staff()
+        time.sleep(max(seconds, 0))
 
     def _pause(self, age: float, wished: float) -> float:
         """Return how long the next renewal waits, given the age of the last and the node's wish."""
@@ -348,7 +378,7 @@ class Session:
         return min(wished, self._renewal_period + _STRETCH_SECONDS - age)
 
     def _confirm(self, confirmations: list[Message], sent: dict[int, float]) -> None:
-        with self._changed:
+        with self._lock:
             for confirmation in confirmations:
                 attachment = self._attachment(confirmation)
                 if attachment is None:
@@ -360,18 +390,16 @@ class Session:
             self._changed.notify_all()
 
     def _read_events(self) -> None:
-        broken = False
         while not self._closed.is_set():
             try:
-                self._follow_events(broken)
+                self._follow_events(reopen=self._stream is not None)
             except Error as error:
                 self._stall.miss_events(error)
-            broken = True
-            self._closed.wait(RETRY_SECONDS / 2)
+            time.sleep(RETRY_SECONDS / 2)
 
     def _follow_events(self, reopen: bool) -> None:
         with closing(self._transport.connect(SILENCE_SECONDS)) as connection:
-            with self._changed:
+            with self._lock:
                 if self._closed.is_set():
                     return
                 self._stream = connection
@@ -382,21 +410,31 @@ class Session:
                 self._apply(page)
 
     def _apply(self, page: Message) -> None:
-        with self._changed:
+        with self._lock:
             attachment = self._attachment(page["cursor"])
             if attachment and int(page.get("after", attachment.position)) != attachment.position:
                 raise Refused("the stream skips or repeats events")
-            if attachment and not page["events"]:
-                self._take_lot(attachment)
-            for event in page["events"]:
+            lot = attachment.lot.copy() if attachment else []
+            try:
+                self._hear_all(page["events"], attachment)
                 if attachment:
-                    self._hear(event, attachment)
-                elif event["kind"] == "MOVED":
-                    # The node says this once. What came along has ended with the attachment.
-                    self._home_moved(event, None)
-            if attachment:
-                attachment.position = max(attachment.position, int(page["cursor"]["position"]))
+                    attachment.position = max(attachment.position, int(page["cursor"]["position"]))
+            except BaseException:
+                # The next stream repeats the page, and no confirmation from after it counts until then.
+                if attachment:
+                    attachment.lot = lot
+                raise
             self._changed.notify_all()
+
+    def _hear_all(self, events: list[Message], attachment: Attachment | None) -> None:
+        if attachment and not events:
+            self._take_lot(attachment)
+        for event in events:
+            if attachment:
+                self._hear(event, attachment)
+            elif event["kind"] == "MOVED":
+                # The node says this once. What came along has ended with the attachment.
+                self._home_moved(event, None)
 
     def _hear(self, event: Message, attachment: Attachment) -> None:
         """Take an event. A bundle's grants wait for their last, so that all are believed or none."""

@@ -9,7 +9,7 @@ import threading
 import time
 from base64 import b64encode
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
 from .errors import Error
 from .transport import SILENCE_SECONDS, Message, Transport, call_on, unanswered
@@ -92,7 +92,9 @@ class Stall:
         if due and not (self._probe and self._probe.is_alive()):
             terms = writes.size if writes else 0, now - acquired >= _PROBE_AFTER_SECONDS
             self._probe = threading.Thread(target=self._ask, args=terms, daemon=True)
-            self._probe.start()
+            # The renewal must go out even if there is no thread to spare.
+            with suppress(RuntimeError):
+                self._probe.start()
         if now - self._renewed <= _PROBE_AFTER_SECONDS:
             if now - since >= self._excused_for and (missed := self._missed) is not None:
                 self._shown = missed

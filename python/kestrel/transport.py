@@ -1,5 +1,6 @@
 """Calls to one node's HTTP port."""
 
+import copy
 import http.client
 import json
 import os
@@ -13,6 +14,8 @@ from contextlib import closing, contextmanager, nullcontext, suppress
 from typing import Any
 from urllib.parse import urlsplit
 
+from .connection import Connection
+from .deadline import Deadline
 from .errors import Error, Invalid, Refused, Unknown, from_status
 from .identity import Identity, IdentityConnection
 from .writes import Writes
@@ -29,7 +32,7 @@ _FRESH_SECONDS = 1.0
 _MAX_BODY_BYTES = 8 << 20
 
 # Each connection with the process that used it last, and when: a forked child must not share it.
-_Idle = deque[tuple[int, float, http.client.HTTPConnection]]
+_Idle = deque[tuple[int, float, Connection]]
 
 
 class Transport:
@@ -43,36 +46,54 @@ class Transport:
             raise Invalid("an identity or a TLS context needs an https address")
         self._secure, self._address, self._tls = parts.scheme == "https", parts.netloc, tls
         self.timeout = timeout
+        self._shared: Deadline | None = None
         self.writes = Writes()
         self._idle: _Idle = deque()
         weakref.finalize(self, _close_all, self._idle)
 
-    def connect(self, timeout: float | None = None) -> http.client.HTTPConnection:
+    def deadline(self) -> Deadline:
+        """Return that of a call which begins now. One of several steps gives it to each."""
+        return self._shared or Deadline(self.timeout)
+
+    def for_one_call(self) -> "Transport":
+        """Return a view whose calls together have the time of one that begins now."""
+        view = copy.copy(self)
+        view._shared = self.deadline()
+        return view
+
+    def connect(self, timeout: float | None = None, deadline: Deadline | None = None) -> Connection:
         timeout = timeout or self.timeout
-        connection: http.client.HTTPConnection
+        connection: Connection
         if isinstance(self._tls, Identity):
             connection = IdentityConnection(self._address, timeout, self._tls)
-        elif self._secure:
-            connection = http.client.HTTPSConnection(self._address, timeout=timeout, context=self._tls)
         else:
-            connection = http.client.HTTPConnection(self._address, timeout=timeout)
+            context = self._tls or (ssl.create_default_context() if self._secure else None)
+            connection = Connection(self._address, timeout, context)
+        connection.deadline = deadline
         try:
             connection.connect()
         except OSError as error:
             raise Refused(f"cannot reach the node at {self._address}: {error}") from error
         return connection
 
-    def call(self, method: str, request: Message) -> Message:
-        body = json.dumps(request)
-        with self._noted(len(body)) if method in _WRITES else nullcontext(), self._borrow() as connection:
+    def call(self, method: str, request: Message, deadline: Deadline | None = None) -> Message:
+        deadline, body = deadline or self.deadline(), json.dumps(request)
+        noted = self._noted(len(body)) if method in _WRITES else nullcontext()
+        with noted, self._borrow(deadline) as connection:
             return _answer(connection, method, body)
 
     def stream(self, method: str, request: Message) -> Iterator[Message]:
-        endless = method in _ENDLESS
-        with closing(self.connect()) if endless else self._borrow() as connection:
-            if endless:
-                connection.sock.settimeout(SILENCE_SECONDS)
-            yield from stream_on(connection, method, request)
+        if method not in _ENDLESS:
+            with self._borrow(self.deadline()) as connection:
+                yield from stream_on(connection, method, request)
+            return
+        with closing(self.connect(deadline=self.deadline())) as connection:
+            connection.limit_steps(SILENCE_SECONDS)
+            for page in stream_on(connection, method, request):
+                # The deadline is for the start.
+                connection.deadline = None
+                connection.limit_steps(SILENCE_SECONDS)
+                yield page
 
     @contextmanager
     def _noted(self, size: int) -> Iterator[None]:
@@ -86,8 +107,9 @@ class Transport:
             self.writes.end(write, answered)
 
     @contextmanager
-    def _borrow(self) -> Iterator[http.client.HTTPConnection]:
-        connection = self._take_idle() or self.connect()
+    def _borrow(self, deadline: Deadline) -> Iterator[Connection]:
+        connection = self._take_idle() or self.connect(deadline=deadline)
+        connection.deadline = deadline
         try:
             yield connection
         except BaseException:
@@ -96,7 +118,7 @@ class Transport:
         if connection.sock:
             self._idle.append((os.getpid(), time.monotonic(), connection))
 
-    def _take_idle(self) -> http.client.HTTPConnection | None:
+    def _take_idle(self) -> Connection | None:
         with suppress(IndexError):
             while True:
                 process, since, connection = self._idle.popleft()
@@ -112,12 +134,18 @@ def unanswered(error: Error) -> bool:
     return isinstance(error.__cause__, OSError | http.client.HTTPException)
 
 
+def away(error: Error) -> bool:
+    """Return whether a call failed because its node is stopping, down or starting."""
+    lost = isinstance(error.__cause__, ConnectionError | ssl.SSLEOFError)
+    return error.unavailable or lost or isinstance(error, Refused) and type(error.__cause__) is OSError
+
+
 def cut_short(error: Error) -> bool:
     """Return whether a call's connection was closed under it, as a node does that needs the room."""
     return isinstance(error, Unknown) and isinstance(error.__cause__, ConnectionError | ssl.SSLEOFError)
 
 
-def _hung_up(connection: http.client.HTTPConnection) -> bool:
+def _hung_up(connection: Connection) -> bool:
     try:
         with selectors.DefaultSelector() as selector:
             selector.register(connection.sock, selectors.EVENT_READ)
@@ -132,12 +160,12 @@ def _close_all(idle: _Idle) -> None:
         connection.close()
 
 
-def call_on(connection: http.client.HTTPConnection, method: str, request: Message, size: int = 0) -> Message:
+def call_on(connection: Connection, method: str, request: Message, size: int = 0) -> Message:
     """Make a call, whose body is padded to a size."""
     return _answer(connection, method, json.dumps(request).ljust(size))
 
 
-def _answer(connection: http.client.HTTPConnection, method: str, body: str) -> Message:
+def _answer(connection: Connection, method: str, body: str) -> Message:
     responses = list(_lines(connection, method, body))
     if not responses:
         raise Unknown(f"{method}: the answer is empty")
@@ -145,7 +173,7 @@ def _answer(connection: http.client.HTTPConnection, method: str, body: str) -> M
 
 
 def stream_on(
-    connection: http.client.HTTPConnection,
+    connection: Connection,
     method: str,
     request: Message,
     on_heartbeat: Callable[[], None] = lambda: None,
@@ -157,7 +185,7 @@ def stream_on(
 
 
 def _lines(
-    connection: http.client.HTTPConnection,
+    connection: Connection,
     method: str,
     body: str,
     on_heartbeat: Callable[[], None] = lambda: None,

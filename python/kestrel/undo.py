@@ -1,10 +1,14 @@
 """The releases and cancels that a session owes its cells."""
 
 import threading
+import time
 from collections import Counter, deque
 from collections.abc import Callable, Hashable, Mapping
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
+from . import threads
 from .errors import Error, Invalid
 
 RETRY_SECONDS = 0.2
@@ -19,8 +23,10 @@ _Job = tuple[Debts, Callable[[], None]]
 class Undoer:
     """Repeats each job until it succeeds or is invalid, or the session is closed, whose lock guards it."""
 
-    def __init__(self, changed: threading.Condition, closed: threading.Event) -> None:
-        self._changed, self._closed = changed, closed
+    def __init__(
+        self, lock: "threading.RLock", changed: threading.Condition, closed: threading.Event
+    ) -> None:
+        self._lock, self._changed, self._closed = lock, changed, closed
         self._keys: Counter[str] = Counter()
         self._debts: Counter[tuple[str, Hashable]] = Counter()
         self._jobs: dict[str, deque[_Job]] = {}
@@ -37,7 +43,7 @@ class Undoer:
         self._debts.update(debts.items())
 
     def end(self, debts: Debts) -> None:
-        with self._changed:
+        with self._lock:
             for key, what in debts.items():
                 _count_down(self._keys, key)
                 _count_down(self._debts, (key, what))
@@ -46,28 +52,41 @@ class Undoer:
     def later(self, debts: Debts, job: Callable[[], None]) -> None:
         """Take over debts of one home that have begun, and end them once the job is done."""
         home = next(iter(debts)).partition("/")[0]
-        with self._changed:
+        with self._lock:
             self._jobs.setdefault(home, deque()).append((debts, job))
             if self._threads[home] < _THREADS_PER_HOME:
-                self._threads[home] += 1
-                threading.Thread(target=self._work, args=(home,), daemon=True).start()
+                self._start(home)
+
+    def staff(self) -> None:
+        """Start the jobs for which there was no thread."""
+        for home, jobs in self._jobs.items():
+            if jobs and not self._threads[home]:
+                self._start(home)
+
+    def _start(self, home: str) -> None:
+        with suppress(RuntimeError):
+            threads.start(partial(self._work, home))
+            self._threads[home] += 1
 
     def _work(self, home: str) -> None:
         while taken := self._take(home):
             debts, job = taken
-            while not self._closed.is_set():
-                try:
-                    job()
-                    break
-                except Invalid:
-                    # The home is gone, and its leases with it.
-                    break
-                except Error:
-                    self._closed.wait(RETRY_SECONDS)
+            threads.persist(partial(self._insist, job))
             self.end(debts)
 
+    def _insist(self, job: Callable[[], None]) -> None:
+        while not self._closed.is_set():
+            try:
+                job()
+                return
+            except Invalid:
+                # The home is gone, and its leases with it.
+                return
+            except Error:
+                time.sleep(RETRY_SECONDS)
+
     def _take(self, home: str) -> _Job | None:
-        with self._changed:
+        with self._lock:
             if jobs := self._jobs.get(home):
                 return jobs.popleft()
             self._jobs.pop(home, None)
@@ -77,5 +96,5 @@ class Undoer:
 
 def _count_down(counter: Counter[Any], name: Hashable) -> None:
     counter[name] -= 1
-    if not counter[name]:
+    if counter[name] <= 0:
         del counter[name]

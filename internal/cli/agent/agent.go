@@ -15,6 +15,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // firstSample is how long the first measurement of the CPU lasts.
@@ -37,8 +38,12 @@ type Agent struct {
 }
 
 // Measure makes one report, of the machine as far as the process's control groups let it be used.
-// Its CPU figure covers the time since the last.
+// Its CPU figure covers the time since the last. It returns when ctx ends, even if a file system hangs, and must not be called again then.
 func (a *Agent) Measure(ctx context.Context) (client.HostReport, error) {
+	return sleep.During(ctx, func() (client.HostReport, error) { return a.measure(ctx) })
+}
+
+func (a *Agent) measure(ctx context.Context) (client.HostReport, error) {
 	report := client.HostReport{ID: a.Fixed.ID, Measured: time.Now()}
 	percent, cores, err := measureProcessors(ctx)
 	if err != nil {

@@ -1,4 +1,5 @@
 // Package heldwrites tells `kestrel hold` of its program's writes. Those that cannot reach the node would otherwise be known to nobody.
+// In return hold says which node serves its session, so that the writes can follow.
 package heldwrites
 
 import (
@@ -17,14 +18,21 @@ const (
 	holderVariable = "KESTREL_HOLDER"
 	// noticePatience is the most that a holder who does not read may delay a write.
 	noticePatience = 20 * time.Millisecond
+	// answerPatience is the same for a question, which a busy holder must have time to answer.
+	answerPatience = 200 * time.Millisecond
 	maxNoticeBytes = 4 << 10
 
 	writeSent, writeAnswered = "sent", "answered"
+	// standInQuestion begins a message that goes on with the secret and an address.
+	standInQuestion = "stand-in "
 )
 
 // Listener is the holder's end. Its socket is abstract, so that a holder that is killed leaves no file.
 // Only Linux has those: elsewhere conn is nil.
 type Listener struct {
+	// StandIn, if set, names the node that the holder uses in place of the given one, or none.
+	StandIn func(addr string) string
+
 	conn   net.PacketConn
 	secret string
 }
@@ -36,7 +44,7 @@ func Listen() Listener {
 	}
 	// A sandbox that allows no such socket must not keep the program from running.
 	conn, _ := net.ListenPacket("unixgram", "@kestrel-hold-"+rand.Text())
-	return Listener{conn, rand.Text()}
+	return Listener{conn: conn, secret: rand.Text()}
 }
 
 // Setting belongs in the program's environment.
@@ -57,9 +65,15 @@ func (n Listener) Close() {
 // Forward calls note for each write under a fence, and what that returns for an answer, until the socket is closed.
 func (n Listener) Forward(key string, fence uint64, note func(bytes int) (answered func())) {
 	for answered, buffer := func() {}, make([]byte, maxNoticeBytes); n.conn != nil; {
-		size, _, err := n.conn.ReadFrom(buffer)
+		size, from, err := n.conn.ReadFrom(buffer)
 		if err != nil {
 			return
+		}
+		if addr, asked := strings.CutPrefix(string(buffer[:size]), standInQuestion+n.secret); asked && from != nil && n.StandIn != nil {
+			_ = n.conn.SetWriteDeadline(time.Now().Add(noticePatience))
+			// The line's end keeps the datagram from being empty. A program that misses it asks again.
+			_, _ = n.conn.WriteTo([]byte(n.StandIn(addr)+"\n"), from)
+			continue
 		}
 		count, _, _ := strings.Cut(string(buffer[:size]), " ")
 		bytes, _ := strconv.Atoi(count)
@@ -76,10 +90,31 @@ func notice(secret, event, key string, fence uint64, bytes int) string {
 	return fmt.Sprintln(bytes, secret, event, key, fence)
 }
 
+// Held reports whether this process runs under a hold that listens.
+func Held() bool { return os.Getenv(holderVariable) != "" }
+
 // Tell announces a write, if this process runs under hold. The write does not depend on it.
 func Tell(key string, fence uint64, bytes int) (answered func()) {
 	tellHolder(writeSent, key, fence, bytes)
 	return func() { tellHolder(writeAnswered, key, fence, bytes) }
+}
+
+// StandIn returns the node that hold uses in place of the given one. It is empty if there is none, or no hold has said so in time.
+func StandIn(addr string) string {
+	name, secret, held := strings.Cut(os.Getenv(holderVariable), " ")
+	if !held {
+		return ""
+	}
+	conn, err := net.DialUnix("unixgram", &net.UnixAddr{Name: "@kestrel-held-" + rand.Text()}, &net.UnixAddr{Name: name})
+	if err != nil {
+		return ""
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(answerPatience))
+	_, _ = conn.Write([]byte(standInQuestion + secret + addr))
+	answer := make([]byte, maxNoticeBytes)
+	size, _ := conn.Read(answer)
+	return strings.TrimSpace(string(answer[:size]))
 }
 
 func tellHolder(event, key string, fence uint64, bytes int) {

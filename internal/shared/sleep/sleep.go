@@ -30,3 +30,20 @@ var origin = time.Now()
 func ToBeat(period time.Duration) time.Duration {
 	return period - (time.Since(origin)%period+period)%period
 }
+
+// During waits for a call that no context can end, such as a read of a pipe or a hung mount. If ctx ends first, the call is left to itself.
+func During[T any](ctx context.Context, call func() (T, error)) (none T, _ error) {
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}

@@ -11,9 +11,10 @@ from typing import Any
 
 from ..client import Answer, Census, Change, FeedBatch, Host, Record, Total
 from ..clock import now
+from ..deadline import Deadline
 from ..errors import Invalid, Refused, Unknown
 from ..feed import batches
-from .wire import Connection, Message, checked, clock_us
+from .wire import Connection, Message, checked, clock_us, new_deadline
 
 _WRITES = {"fenced_put", "fenced_delete", "report", "announce", "retire"}
 _SEARCH_ATTEMPTS = 3
@@ -158,8 +159,9 @@ class Client:
         terms |= {"order_by": order_by, "descending": descending, "among_best": among_best, "near": near}
         terms |= {"per": max_per[0], "max_per": max_per[1], "trust_near_clocks": trust_near_clocks}
         terms |= {"group_by": group_by, "sum": [sums] if isinstance(sums, str) else list(sums)}
+        deadline = new_deadline()
         for _ in range(_SEARCH_ATTEMPTS):
-            found = self._call("search", query=terms)
+            found = self._call("search", deadline, query=terms)
             answer = _answer(found)
             if clock_us() < found["until_us"]:
                 return answer
@@ -201,18 +203,22 @@ class Client:
             found |= {"incomplete": True, "missing": sorted({"*", *found["missing"]})}
         return _answer(found)
 
-    def _call(self, call: str, **fields: object) -> Any:  # noqa: ANN401
-        with closing(self._answers(call, **fields)) as answers:
+    def _call(self, call: str, deadline: Deadline | None = None, /, **fields: object) -> Any:  # noqa: ANN401
+        with closing(self._answers(call, deadline, **fields)) as answers:
             return next(answers).get("result")
 
-    def _answers(self, call: str, **fields: object) -> Generator[Message, None, None]:
+    def _answers(
+        self, call: str, deadline: Deadline | None = None, /, **fields: object
+    ) -> Generator[Message, None, None]:
         made = now()
-        with closing(Connection(self.socket)) as connection:
+        with closing(Connection(self.socket, deadline)) as connection:
             request = {"call": call, "age_ms": math.ceil((now() - made) * 1000), **fields}
             answer = connection.ask(request, Unknown if call in _WRITES else Refused)
-            if call in {"watch", "feed"}:
-                connection.socket.settimeout(None)
             while "item" in answer:
                 yield answer
+                if call in {"watch", "feed"}:
+                    connection.wait_without_limit()
+                else:
+                    connection.wait_anew()
                 answer = connection.answer(Refused)
         yield answer

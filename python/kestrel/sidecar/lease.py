@@ -1,13 +1,16 @@
 """A session's ownership of one record."""
 
+import queue
 import threading
 from base64 import b64decode
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING, Literal
 
 from ..errors import Fenced
+from .call import Call
 from .wire import Message, checked
 
 if TYPE_CHECKING:
@@ -36,17 +39,15 @@ class Mutation:
 class Lease:
     """One record under one fence. value and version are those of the grant or the last saved write."""
 
-    def __init__(self, session: "Session", grant: Message) -> None:
+    def __init__(self, session: "Session", grant: Message, value: bytes | None = None) -> None:
         self.key: str = grant["key"]
         self.fence: int = grant["fence"]
-        self.value = b64decode(grant["value"])
+        self.value = b64decode(grant["value"]) if value is None else value
         self.version: int = grant["version"]
         self.bundle: str = grant["bundle"]
         # Whether the record was inherited or handed over, rather than acquired.
         self.pushed: bool = grant["pushed"]
         self.recalled = False
-        # Whether an acquire that is interrupted must leave the lease alone.
-        self._wanted = self.pushed
         self._session = session
         self._beliefs = session._beliefs
         self._name: Message = {"key": self.key, "fence": self.fence}
@@ -58,10 +59,10 @@ class Lease:
         # The sidecar's last word, and what the program was last told.
         self._unconfirmed: bool = grant["doubt"]
         self._doubted = False
-        # Set, and replaced, whenever the lease stops being held.
-        self._interrupted = threading.Event()
-        # Whether work runs, and whether it has started since the last interruption.
-        self._working = False
+        # Each is given False whenever the lease stops being held.
+        self._sleepers: set[queue.SimpleQueue[bool]] = set()
+        # The thread in which work runs, and whether that has started since the last interruption.
+        self._working: threading.Thread | None = None
         self._worked = False
         # Whether notify has had the recall, which the sidecar has yet to hear.
         self._recall_seen = False
@@ -84,22 +85,25 @@ class Lease:
 
     def sleep(self, seconds: float | None = None) -> bool:
         """Wait for so long, and return True. Return False as soon as the lease is not held."""
-        interrupted = self._interrupted
-        return self.held and not interrupted.wait(seconds) and self.held
+        return self._beliefs.sleep(self, seconds)
 
     def put(self, value: bytes, *, if_version: int | None = None) -> int:
         """Save a value, and return the new version. A lease's writes apply in order, each at most once."""
-        self._session._refuse_in_callback()
-        return self.put_async(value, if_version=if_version).result()
+        return int(self._session._make(self._put(value, if_version)))
 
     def put_async(self, value: bytes, *, if_version: int | None = None) -> Future[int]:
         """Like put, but return at once. The future's callbacks must not block, and it cannot be cancelled."""
+        call = self._put(value, if_version)
+        self._session._start(call)
+        return call.future
+
+    def _put(self, value: bytes, if_version: int | None) -> Call:
         value = checked(value)
         request = {"call": "put", **self._name, "value": value, "if_version": if_version}
-        future: Future[int] = self._session._start(request, lambda version: self._saved(value, version))
-        self._writes.add(future)
-        future.add_done_callback(self._writes.discard)
-        return future
+        call = Call(request, lambda version: self._saved(value, version))
+        call.prepare = partial(self._writes.add, call.future)
+        call.future.add_done_callback(self._writes.discard)
+        return call
 
     def _saved(self, value: bytes, version: int) -> int:
         if version > self.version:

@@ -3,18 +3,22 @@
 import math
 import os
 import threading
+import time
+from base64 import b64decode
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from typing import Any, get_args
 
+from .. import threads
 from ..client import Host
 from ..errors import Error, Invalid, Refused, Unknown
 from .beliefs import Beliefs
+from .call import Call
 from .client import Client, host_of
 from .lease import Event, EventKind, Lease, Mutation
 from .link import PULSE_SECONDS, Link
-from .wire import Connection, Message, checked, error_of
+from .wire import Connection, Message, checked
 
 _REOPEN_SECONDS = 0.1
 
@@ -30,8 +34,8 @@ class Session:
     if the lease resumes, or a second after it has raised. notify gets every event in order, from one
     thread. A recalled lease can be written until both have returned, and is then released.
 
-    If the sidecar goes, all leases are lost, and the session opens again once it is back. In a forked
-    child the leases are lost, calls are refused, and closing does nothing.
+    If the sidecar goes, or the library cannot read or send, all leases are lost, and the session opens again
+    as soon as it can. In a forked child the leases are lost, calls are refused, and closing does nothing.
     """
 
     def __init__(
@@ -62,15 +66,22 @@ class Session:
         self._beliefs = Beliefs(
             work, notify, lambda lease: self._link.tell({"call": "finished", **lease._name})
         )
-        self._closing = threading.Event()
-        self._ended = threading.Event()
+        self._closing = self._ended = False
         # Held while the session closes, or takes a new link.
         self._changing = threading.RLock()
+        # The values that have come ahead of their grants.
+        self._values: dict[tuple[str, int], bytes] = {}
+        # The threads that run futures' callbacks.
+        self._completing: list[threading.Thread] = []
         self._link = self._open()
-        self._reader = threading.Thread(target=self._run, name="kestrel", daemon=True)
-        self._reader.start()
-        for loop in self._pulse, self._beliefs.deliver:
-            threading.Thread(target=loop, name="kestrel", daemon=True).start()
+        try:
+            threads.start(self._beliefs.deliver)
+            self._completing += [threads.start(self._pulse), threads.start(self._run)]
+        except BaseException:
+            self._closing = self._ended = True
+            self._link.hang_up()
+            self._beliefs.stop()
+            raise
 
     @property
     def leases(self) -> list[Lease]:
@@ -176,14 +187,14 @@ class Session:
             raise
 
     def close(self) -> None:
-        """Recall every lease, wait for its work, and pass the records on. After Unknown they expire."""
+        """Recall every lease, give its work 5 s, and pass the records on. After Unknown they expire."""
         if self._beliefs.forked:
             return
         with self._changing:
-            if self._closing.is_set():
+            if self._closing:
                 return
-            self._closing.set()
             try:
+                self._closing = True
                 self._call({"call": "close"})
             except Refused as error:
                 raise Unknown(
@@ -198,41 +209,35 @@ class Session:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _refuse_in_callback(self) -> None:
-        if threading.current_thread() is self._reader:
-            raise Invalid("a future's callback must not wait for a call")
-
     def _call(
         self, request: Message, convert: Callable[[Any], object] | None = None, leaving: Sequence[object] = ()
     ) -> Any:  # noqa: ANN401
-        self._refuse_in_callback()
-        return self._start(request, convert, leaving).result()
+        call = Call(request, convert)
+        if leaving:
+            call.prepare = partial(self._beliefs.leave, call.id, leaving)
+            call.settle = partial(self._beliefs.settle, call.id, leaving)
+        return self._make(call)
 
-    def _start(
-        self, request: Message, convert: Callable[[Any], object] | None = None, leaving: Sequence[object] = ()
-    ) -> Future[Any]:
-        """Send a call. convert makes its result in the reading thread, before any later message is read."""
+    def _make(self, call: Call) -> Any:  # noqa: ANN401
+        if threading.current_thread() in self._completing:
+            raise Invalid("a future's callback must not wait for a call")
+        self._start(call)
+        return call.wait()
+
+    def _start(self, call: Call) -> None:
+        """Send a call, or leave nothing of it, wherever a signal's handler raises."""
         if self._beliefs.forked:
             raise Refused("the session belongs to the process that opened it; open another after a fork")
-        future: Future[Any] = Future()
-        future.set_running_or_notify_cancel()
-
-        def answered(answer: Message) -> None:
-            if leaving:
-                self._beliefs.settle(leaving)
-            if "error" in answer:
-                future.set_exception(error_of(answer))
-            else:
-                future.set_result(convert(answer["result"]) if convert else None)
-
-        if leaving:
-            self._beliefs.leave(leaving)
+        link = self._link
         try:
-            self._link.call(request, answered)
-        except Error as error:
-            self._beliefs.settle(leaving)
-            future.set_exception(error)
-        return future
+            call.prepare()
+            link.call(call)
+        except BaseException as error:
+            if not link.carries(call):
+                call.settle()
+                call.conclude(error if isinstance(error, Error) else Unknown(repr(error)))
+            if not isinstance(error, Error):
+                raise
 
     def _known(self, grant: Message) -> Lease:
         """Return the lease of a grant in an answer. If the session has none, it has ended already."""
@@ -248,64 +253,71 @@ class Session:
         return self._await_grant(request, granted, timeout)
 
     def _await_grant(self, request: Message, granted: Callable[[Any], Lease], timeout: float | None) -> Lease:
-        def give_back(late: Future[Lease]) -> None:
-            if not late.exception() and not (lease := late.result())._wanted:
-                self._start({"call": "release", **lease._name}, leaving=[lease])
-
         if timeout is not None:
             request["timeout_ms"] = max(math.ceil(timeout * 1000), 1)
-        self._refuse_in_callback()
-        link = self._link
-        future: Future[Lease] = self._start(request, granted)
+        call = Call(request, granted)
         try:
-            lease = future.result()
-        except Error:
+            lease: Lease = self._make(call)
+            return lease
+        except BaseException as error:
+            if isinstance(error, Unknown) or not isinstance(error, Error):
+                self._link.withdraw(call)
             raise
-        except BaseException:
-            link.tell({"call": "cancel", "id": request["id"]})
-            future.add_done_callback(give_back)
-            raise
-        lease._wanted = True
-        return lease
 
     def _open(self) -> Link:
         connection = Connection(self._socket)
         try:
-            self.site = connection.ask({"call": "open", **self._terms}, Refused)["result"]["site"]
+            request = {"call": "open", **self._terms} | (
+                {"values_ahead": True} if connection.revision else {}
+            )
+            self.site = connection.ask(request, Refused)["result"]["site"]
+            connection.wait_without_limit()
+            return Link(connection)
         except BaseException:
             connection.close()
             raise
-        connection.socket.settimeout(None)
-        return Link(connection)
 
     def _run(self) -> None:
-        try:
+        while True:
             self._link.run(self._on_event, self._beliefs.lose_all)
-            while not self._closing.wait(_REOPEN_SECONDS):
-                with suppress(Error):
-                    self._reopen().run(self._on_event, self._beliefs.lose_all)
-        finally:
-            self._ended.set()
-            self._beliefs.stop()
+            self._values.clear()
+            if self._closing:
+                break
+            time.sleep(_REOPEN_SECONDS)
+            with suppress(Error):
+                self._reopen()
+        self._ended = True
+        self._beliefs.stop()
 
-    def _reopen(self) -> Link:
+    def _reopen(self) -> None:
+        if self._closing:
+            return
         link = self._open()
         with self._changing:
-            self._link = link
-            if self._closing.is_set():
+            if self._closing:
                 link.hang_up()
-        return link
+            self._link = link
 
     def _pulse(self) -> None:
-        while not self._ended.wait(PULSE_SECONDS):
+        while not self._ended:
+            time.sleep(PULSE_SECONDS)
+            self._beliefs.tick()
             self._link.pulse()
-            self._beliefs.check()
 
     def _on_event(self, message: Message) -> None:
         kind = message["event"]
         if kind == "deadline":
             self._beliefs.set_deadline(message["until_us"])
+        elif kind == "value":
+            self._values[message["key"], message["fence"]] = b64decode(message["value"])
         elif kind == "granted":
-            self._beliefs.grant([Lease(self, grant) for grant in message["leases"]])
+            self._grant(message["leases"])
         elif kind in get_args(EventKind) and (lease := self._beliefs.find(message["key"], message["fence"])):
             self._beliefs.change(lease, kind)
+
+    def _grant(self, grants: list[Message]) -> None:
+        self._beliefs.grant(
+            [Lease(self, each, self._values.get((each["key"], each["fence"]))) for each in grants]
+        )
+        if any(each["value"] is None for each in grants):
+            self._values.clear()

@@ -1,13 +1,15 @@
 """Lines of JSON on the sidecar's socket."""
 
+import io
 import json
 import socket
 from base64 import b64encode
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Any
 
 from .. import errors
 from ..clock import now
+from ..deadline import Deadline, TimedReader
 
 Message = dict[str, Any]
 
@@ -61,27 +63,50 @@ def error_of(answer: Message) -> errors.Error:
     return _ERRORS.get(answer["error"], errors.Unknown)(answer["message"])
 
 
-class Connection:
-    """A socket on which the sidecar has said hello."""
+def new_deadline() -> Deadline:
+    """Return that of a call which begins now. The greeting lengthens it to the sidecar's timeout."""
+    return Deadline(_GREETING_SECONDS)
 
-    def __init__(self, path: str) -> None:
-        self.socket = socket.socket(socket.AF_UNIX)
-        self._lines = self.socket.makefile("rb", buffering=64 << 10)
+
+class Connection:
+    """A socket on which the sidecar has said hello. Its first call's time runs from before that."""
+
+    def __init__(self, path: str, deadline: Deadline | None = None) -> None:
+        deadline = deadline or new_deadline()
+        self._deadline: Deadline | None = deadline
         try:
-            self.socket.settimeout(_GREETING_SECONDS)
-            self.socket.connect(path)
-            hello = self.read()
-            if hello["protocol"] != _PROTOCOL:
-                raise OSError(f"it speaks protocol {hello['protocol']}, and this library {_PROTOCOL}")
-            self.socket.settimeout(hello["timeout_ms"] / 1000 + _SLACK_SECONDS)
+            with ExitStack() as opened:
+                self.socket = opened.enter_context(socket.socket(socket.AF_UNIX))
+                reader = TimedReader(self.socket, self._time_left)
+                self._lines = opened.enter_context(io.BufferedReader(reader, 64 << 10))
+                self.socket.settimeout(_GREETING_SECONDS)
+                self.socket.connect(path)
+                hello = self.read()
+                if hello["protocol"] != _PROTOCOL:
+                    raise OSError(f"it speaks protocol {hello['protocol']}, and this library {_PROTOCOL}")
+                self.revision: int = hello.get("revision", 0)
+                self.timeout: float = hello["timeout_ms"] / 1000 + _SLACK_SECONDS
+                opened.pop_all()
         except (OSError, KeyError) as error:
-            self.close()
             raise errors.Refused(f"cannot reach the sidecar at {path}: {error}") from error
+        deadline.seconds = self.timeout
+
+    def wait_anew(self) -> None:
+        """Give the next item of a list as long as the first."""
+        self._deadline = Deadline(self.timeout)
+
+    def wait_without_limit(self) -> None:
+        self._deadline = None
+        self.socket.settimeout(None)
+
+    def _time_left(self) -> float | None:
+        return self._deadline.timeout() if self._deadline else None
 
     def ask(self, request: Message, unanswered: type[errors.Error]) -> Message:
         """Make the connection's only call so far, and return its first answer."""
         line = encode({"id": 1, "clock_us": clock_us(), **request})
         try:
+            self.socket.settimeout(self._time_left())
             self.socket.sendall(line)
         except OSError as error:
             raise unanswered(f"the sidecar did not read the call: {error}") from error

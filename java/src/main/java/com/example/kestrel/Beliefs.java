@@ -1,27 +1,28 @@
 package com.example.kestrel;
 
 import com.example.kestrel.Event.Kind;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
 /**
  * Which leases the program may act on, and the running of its work and listener. A lease is held while the sidecar's
  * events allow it and the one deadline is ahead.
+ *
+ * <p>{@link #holds} rests on nothing else, and allocates nothing. The program's events and work follow, in steps that
+ * are each marked as done only afterwards, so that one which has failed is taken again.
  */
 final class Beliefs {
-    private static final System.Logger LOG = System.getLogger("com.example.kestrel");
     private static final Duration RERUN_AFTER = Duration.ofSeconds(1);
     private static final Event STOP = new Event(null, null);
 
@@ -35,16 +36,18 @@ final class Beliefs {
         boolean unconfirmed;
         /** What the program was last told. */
         private boolean doubted;
-        private boolean working;
+        /** Stands for the run of the work that has not ended, if any. */
+        private Object run;
         /** Whether work has started since the last interruption. */
         private boolean worked;
         /** Whether the listener has had the recall, which the sidecar has yet to hear. */
         private boolean recallSeen;
 
         private void interrupt() {
+            var next = new CountDownLatch(1);
             worked = false;
             interruption.countDown();
-            interruption = new CountDownLatch(1);
+            interruption = next;
         }
     }
 
@@ -52,14 +55,21 @@ final class Beliefs {
     private final Executor executor;
     private final Consumer<Event> listener;
     private final Consumer<Lease> finished;
-    private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
+    private final Queue<Event> events = new LinkedList<>();
     private final Map<Lease.Name, Lease> leases = new HashMap<>();
     private final Map<Object, Set<Lease>> lots = new HashMap<>();
-    /** Counts the unanswered calls that may be giving each lease or lot away. */
-    private final Map<Object, Integer> leaving = new HashMap<>();
+    /** The unanswered calls that may be giving each lease or lot away. */
+    private final Map<Object, Set<Object>> leaving = new HashMap<>();
+    /** The leases whose work could get no thread, oldest first. */
+    private final Set<Lease> threadless = new LinkedHashSet<>();
+    private long nextTryMicros;
     private long untilMicros;
+    /** Whether the deadline was ahead at the last check. */
     private boolean alive;
+    /** Whether some lease has not been reviewed since that changed. */
+    private boolean unreviewed;
+    private Event delivering;
 
     Beliefs(Controller controller, Consumer<Lease> finished) {
         work = controller.work;
@@ -69,8 +79,7 @@ final class Beliefs {
     }
 
     synchronized boolean holds(Lease lease) {
-        check();
-        return !isOver(lease) && !lease.state.doubted;
+        return Clock.SYSTEM.micros() < untilMicros && !lease.state.unconfirmed && !isOver(lease);
     }
 
     /** Returns null unless the session has the lease. */
@@ -87,12 +96,24 @@ final class Beliefs {
                 .sorted(Comparator.comparing(Lease::key)).toList();
     }
 
-    /** Brings the leases in line with the clock. */
-    synchronized void check() {
+    /** Does what the passing of time calls for. */
+    synchronized void tick() {
+        check();
+        while (!threadless.isEmpty() && Clock.SYSTEM.micros() >= nextTryMicros) {
+            startWork(threadless.iterator().next());
+        }
+    }
+
+    /** Brings the events and the work in line with the clock. */
+    private void check() {
         boolean ahead = Clock.SYSTEM.micros() < untilMicros;
-        if (ahead != alive) {
+        if (ahead != alive || unreviewed) {
             alive = ahead;
-            leases.values().forEach(this::review);
+            unreviewed = true;
+            for (Lease lease : leases.values()) {
+                review(lease);
+            }
+            unreviewed = false;
         }
     }
 
@@ -108,7 +129,7 @@ final class Beliefs {
         for (Lease lease : granted) {
             leases.put(lease.name, lease);
             lots.computeIfAbsent(lease.lot, lot -> new HashSet<>()).add(lease);
-            events.add(new Event(Kind.GRANTED, lease));
+            emit(new Event(Kind.GRANTED, lease));
         }
         granted.forEach(this::review);
     }
@@ -119,54 +140,75 @@ final class Beliefs {
             review(lease);
             return;
         }
-        if (kind == Kind.RECALLED) {
-            lease.state.recalled = true;
-        } else {
+        lease.state.recalled |= kind == Kind.RECALLED;
+        lease.state.ended |= kind != Kind.RECALLED;
+        lease.state.interrupt();
+        emit(new Event(kind, lease));
+        if (lease.state.ended) {
             forget(lease);
         }
-        lease.state.interrupt();
-        events.add(new Event(kind, lease));
     }
 
     synchronized void loseAll() {
-        leases().forEach(lease -> change(lease, Kind.LOST));
-    }
-
-    /** Stops believing before a call is sent: another may own the record before the answer is read. */
-    synchronized void leave(Object leaseOrLot) {
-        leaving.merge(leaseOrLot, 1, Integer::sum);
-        members(leaseOrLot).forEach(lease -> lease.state.interrupt());
-    }
-
-    /** Undoes {@link #leave}. The sidecar has by now ended the leases that are over. */
-    synchronized void settle(Object leaseOrLot) {
-        leaving.computeIfPresent(leaseOrLot, (key, count) -> count == 1 ? null : count - 1);
-        members(leaseOrLot).forEach(this::review);
-    }
-
-    /** Calls the listener with each event, until {@link #stop}. */
-    void deliver() throws InterruptedException {
-        for (Event event = events.take(); event != STOP; event = events.take()) {
-            try {
-                listener.accept(event);
-            } catch (RuntimeException | Error e) {
-                LOG.log(Level.ERROR, "the listener failed on " + event, e);
-            }
-            // A listener that interrupts itself must not end the delivery.
-            Thread.interrupted();
-            if (event.kind() == Kind.RECALLED) {
-                noteRecallSeen(event.lease());
-            }
+        untilMicros = 0;
+        for (Lease lease : leases()) {
+            change(lease, Kind.LOST);
         }
     }
 
-    void stop() {
-        events.add(STOP);
+    /** Stops believing before a call is sent: another may own the record before the answer is read. */
+    synchronized void leave(Object leaseOrLot, Object call) {
+        leaving.computeIfAbsent(leaseOrLot, key -> new HashSet<>()).add(call);
+        members(leaseOrLot).forEach(lease -> lease.state.interrupt());
     }
 
-    private synchronized void noteRecallSeen(Lease lease) {
-        lease.state.recallSeen = true;
-        review(lease);
+    /** Undoes {@link #leave}, or any part of it. The sidecar has by now ended the leases that are over. */
+    synchronized void settle(Object leaseOrLot, Object call) {
+        Set<Object> calls = leaving.getOrDefault(leaseOrLot, new HashSet<>());
+        calls.remove(call);
+        if (calls.isEmpty()) {
+            leaving.remove(leaseOrLot);
+        }
+        for (Lease lease : members(leaseOrLot)) {
+            lease.state.worked = false;
+            review(lease);
+        }
+    }
+
+    /** Calls the listener with each event, until {@link #stop}. If this throws, call it again. */
+    void deliver() throws InterruptedException {
+        for (Event event = nextEvent(); event != STOP; event = nextEvent()) {
+            try {
+                listener.accept(event);
+            } catch (Throwable e) {
+                Threads.report(true, "the listener failed on ", event, e);
+            }
+            // A listener may have interrupted itself.
+            Thread.interrupted();
+        }
+    }
+
+    synchronized void stop() {
+        emit(STOP);
+    }
+
+    private void emit(Event event) {
+        events.add(event);
+        notifyAll();
+    }
+
+    /** Takes note that the listener has had the last event, and waits for the next. */
+    private synchronized Event nextEvent() throws InterruptedException {
+        if (delivering != null && delivering.kind() == Kind.RECALLED) {
+            delivering.lease().state.recallSeen = true;
+            review(delivering.lease());
+        }
+        delivering = null;
+        while (events.isEmpty()) {
+            wait();
+        }
+        delivering = events.remove();
+        return delivering;
     }
 
     private Set<Lease> members(Object leaseOrLot) {
@@ -182,8 +224,7 @@ final class Beliefs {
         lease.state.ended = true;
         leases.remove(lease.name);
         Set<Lease> lot = lots.get(lease.lot);
-        lot.remove(lease);
-        if (lot.isEmpty()) {
+        if (lot != null && lot.remove(lease) && lot.isEmpty()) {
             lots.remove(lease.lot);
         }
     }
@@ -191,65 +232,107 @@ final class Beliefs {
     /** Takes whatever step the lease's state calls for. */
     private void review(Lease lease) {
         State state = lease.state;
-        if (state.recallSeen && !state.working) {
-            state.recallSeen = false;
+        if (state.recallSeen && state.run == null) {
             finished.accept(lease);
+            state.recallSeen = false;
         }
         if (isOver(lease)) {
             return;
         }
         boolean doubted = state.unconfirmed || !alive;
         if (doubted != state.doubted) {
+            if (doubted) {
+                state.interrupt();
+            }
+            emit(new Event(doubted ? Kind.DOUBT : Kind.RESUMED, lease));
             state.doubted = doubted;
-            events.add(new Event(doubted ? Kind.DOUBT : Kind.RESUMED, lease));
         }
-        if (doubted) {
-            state.interrupt();
-        } else {
-            startWork(lease);
-        }
+        startWork(lease);
     }
 
+    /** Starts the work if it is due, or puts it in line for a thread. */
     private void startWork(Lease lease) {
-        if (work == null || lease.state.working || lease.state.worked) {
-            return;
+        State state = lease.state;
+        boolean due = work != null && !isOver(lease) && !state.doubted && state.run == null && !state.worked;
+        if (due && !execute(lease)) {
+            threadless.add(lease);
+        } else {
+            threadless.remove(lease);
+        }
+    }
+
+    private boolean execute(Lease lease) {
+        if (Clock.SYSTEM.micros() < nextTryMicros) {
+            return false;
         }
         try {
-            executor.execute(() -> runWork(lease));
-            lease.state.working = true;
+            var run = new Run(lease);
+            lease.state.run = run;
             lease.state.worked = true;
-        } catch (RejectedExecutionException e) {
-            LOG.log(Level.ERROR, "the executor refused the work on " + lease, e);
+            executor.execute(run);
+            return true;
+        } catch (Throwable e) {
+            lease.state.run = null;
+            lease.state.worked = false;
+            nextTryMicros = Clock.SYSTEM.micros() + RERUN_AFTER.toMillis() * 1000;
+            Threads.report(threadless.isEmpty(), "work waits for a thread, beginning with that on ", lease, e);
+            return false;
         }
     }
 
-    private void runWork(Lease lease) {
-        boolean failed = false;
-        try {
-            // Work starts from the value that the earlier writes leave.
-            lease.awaitWrites();
-            work.run(lease);
-        } catch (Exception | Error e) {
-            failed = true;
-            // A write that fails as the lease ends is to be expected.
-            LOG.log(lease.held() ? Level.ERROR : Level.DEBUG, "work failed on " + lease, e);
-            rest(lease);
-        } finally {
-            endWork(lease, failed);
-        }
-    }
+    /** One run of the work on a lease. */
+    private final class Run implements Runnable {
+        private final Lease lease;
+        /** It is made while there is memory for it. */
+        private final Threads.Body end = this::end;
+        private boolean failed;
 
-    private static void rest(Lease lease) {
-        try {
-            lease.sleep(RERUN_AFTER);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+        Run(Lease lease) {
+            this.lease = lease;
         }
-    }
 
-    private synchronized void endWork(Lease lease, boolean failed) {
-        lease.state.working = false;
-        lease.state.worked &= !failed;
-        review(lease);
+        @Override
+        public void run() {
+            // An executor may have kept a task that it failed to take.
+            if (!current()) {
+                return;
+            }
+            try {
+                // Work starts from the value that the earlier writes leave.
+                lease.awaitWrites();
+                work.run(lease);
+            } catch (Throwable e) {
+                failed = true;
+                // A write that fails as the lease ends is to be expected.
+                Threads.report(lease.held(), "work failed on ", lease, e);
+                rest();
+            } finally {
+                Threads.persist(end);
+            }
+        }
+
+        private boolean current() {
+            synchronized (Beliefs.this) {
+                return lease.state.run == this;
+            }
+        }
+
+        private void rest() {
+            try {
+                lease.sleep(RERUN_AFTER);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+
+        private void end() {
+            synchronized (Beliefs.this) {
+                if (current()) {
+                    lease.state.run = null;
+                    lease.state.worked &= !failed;
+                }
+                review(lease);
+            }
+        }
     }
 }

@@ -121,8 +121,9 @@ public final class Client {
 
     /** Finds hosts whose reports match and are at most 5 s old when this returns. */
     public Answer search(Query query) {
+        long beganMicros = Clock.SYSTEM.micros();
         for (int attempt = 0; attempt < SEARCH_ATTEMPTS; attempt++) {
-            JsonElement result = call(new Request("search").with("query", query.terms), Reason.REFUSED);
+            JsonElement result = call(new Request("search").with("query", query.terms), Reason.REFUSED, beganMicros);
             Answer answer = Json.GSON.fromJson(result, Answer.class);
             if (microsLeft(result) > 0) {
                 return answer;
@@ -160,7 +161,11 @@ public final class Client {
     }
 
     private JsonElement call(Request request, Reason unanswered) {
-        try (var connection = new Connection(socket)) {
+        return call(request, unanswered, Clock.SYSTEM.micros());
+    }
+
+    private JsonElement call(Request request, Reason unanswered, long beganMicros) {
+        try (var connection = new Connection(socket, beganMicros)) {
             return connection.ask(request, unanswered).get("result");
         }
     }

@@ -10,6 +10,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -27,11 +28,19 @@ final class Connection implements AutoCloseable {
 
     private final SocketChannel channel;
     private final JsonReader messages;
+    private final long beganMicros;
+    private final boolean revised;
     private long timeoutMillis = GREETING_MILLIS;
 
     Connection(Path socket) {
+        this(socket, Clock.SYSTEM.micros());
+    }
+
+    /** Is for a call that began earlier. */
+    Connection(Path socket, long beganMicros) {
+        this.beganMicros = beganMicros;
         try {
-            channel = SocketChannel.open(UnixDomainSocketAddress.of(socket));
+            channel = connect(socket);
         } catch (IOException e) {
             throw new KestrelException(Reason.REFUSED, "cannot reach the sidecar at " + socket + ": " + e, e);
         }
@@ -43,24 +52,54 @@ final class Connection implements AutoCloseable {
             throw new KestrelException(Reason.REFUSED, socket + " does not speak protocol " + PROTOCOL + ": " + hello);
         }
         timeoutMillis = hello.get("timeout_ms").getAsLong() + SLACK_MILLIS;
+        revised = hello.has("revision");
     }
 
-    /** Makes the connection's first call, and returns its first answer. Any failure closes the connection. */
+    /** Fails if a paused sidecar's backlog is full, where a blocking connect would wait without a limit. */
+    private static SocketChannel connect(Path socket) throws IOException {
+        SocketChannel opened = SocketChannel.open(StandardProtocolFamily.UNIX);
+        try {
+            opened.configureBlocking(false);
+            opened.connect(UnixDomainSocketAddress.of(socket));
+            opened.configureBlocking(true);
+            opened.finishConnect();
+            return opened;
+        } catch (Throwable e) {
+            opened.close();
+            throw e;
+        }
+    }
+
+    long timeoutMillis() {
+        return timeoutMillis;
+    }
+
+    /** Says whether the sidecar has the protocol's first revision. */
+    boolean revised() {
+        return revised;
+    }
+
+    /**
+     * Makes the connection's first call, whose time runs from before the greeting, and returns its first answer. Any
+     * failure closes the connection.
+     */
     JsonObject ask(Request request, Reason unanswered) {
-        return exchange(request.numbered(1).with("clock_us", Clock.SYSTEM.micros()), unanswered);
+        long nowMicros = Clock.SYSTEM.micros();
+        long leftMillis = timeoutMillis - (nowMicros - beganMicros) / 1000;
+        return exchange(request.numbered(1).with("clock_us", nowMicros), unanswered, leftMillis);
     }
 
     /** Returns the next answer of a call that changes nothing. */
     JsonObject answer() {
-        return exchange(null, Reason.REFUSED);
+        return exchange(null, Reason.REFUSED, timeoutMillis);
     }
 
     void waitWithoutLimit() {
         timeoutMillis = Long.MAX_VALUE;
     }
 
-    private JsonObject exchange(Request request, Reason unanswered) {
-        var failed = new CompletableFuture<Boolean>().completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS);
+    private JsonObject exchange(Request request, Reason unanswered, long leftMillis) {
+        var failed = new CompletableFuture<Boolean>().completeOnTimeout(true, leftMillis, TimeUnit.MILLISECONDS);
         failed.thenAccept(hasFailed -> {
             if (hasFailed) {
                 close();

@@ -28,12 +28,12 @@ public final class Lease {
     private final Set<CompletableFuture<Long>> writes = ConcurrentHashMap.newKeySet();
     private volatile Saved saved;
 
-    Lease(Session session, Grant grant) {
+    Lease(Session session, Grant grant, byte[] value) {
         this.session = session;
         name = new Name(grant.key, grant.fence);
         bundle = grant.bundle;
         pushed = grant.pushed;
-        saved = new Saved(grant.value, grant.version);
+        saved = new Saved(value, grant.version);
         lot = bundle.isEmpty() ? this : List.of(grant.key.substring(0, grant.key.indexOf('/')), bundle);
         state.unconfirmed = grant.doubt;
     }

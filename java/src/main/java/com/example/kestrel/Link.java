@@ -1,22 +1,21 @@
 package com.example.kestrel;
 
 import com.example.kestrel.KestrelException.Reason;
-import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * A session's connection, which carries many calls at once. It sends from a thread of its own, because an interrupt
  * of a thread that writes to a channel closes it.
+ *
+ * <p>After a failure in reading or sending, a message may be missing. So any ends the link, with every belief.
  */
 final class Link {
     static final long PULSE_MILLIS = 50;
@@ -25,83 +24,128 @@ final class Link {
     private static final int MAX_CALLS = 1 << 16;
     private static final int MAX_BYTES = 256 << 20;
     private static final int CHUNK_BYTES = 64 << 10;
-    /** All links share it, so that a late cancel never names a call of the next. */
-    private static final AtomicLong LAST_ID = new AtomicLong();
-
-    private record Call(CompletableFuture<JsonElement> result, int bytes) {}
+    /** Of a longer time between pulses, the rest is a pause of the program. Its answers may be in the socket. */
+    private static final long LONGEST_PULSE_MILLIS = 1_000;
 
     private final Connection connection;
+    /** It is made while there is memory for it. */
+    private final Threads.Body hangUp = this::hangUp;
 
     // This object's monitor guards the rest.
-    private final Map<Long, Call> calls = new LinkedHashMap<>();
-    private final Queue<byte[]> unsent = new ArrayDeque<>();
+    private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+    /** An {@code ArrayDeque} that fails to grow would lose all its lines. */
+    private final Queue<byte[]> unsent = new LinkedList<>();
     private long callBytes;
     private boolean ended;
     private boolean pulseDue;
     private long read;
     private int unanswered;
+    private boolean begun;
+    /** For how long the program had run at the last pulse. */
+    private long ageMillis;
+    private long pulsedMillis = Clock.SYSTEM.micros() / 1000;
+    /** No call is due sooner. */
+    private long firstDueMillis = Long.MAX_VALUE;
 
     Link(Connection connection) {
         this.connection = connection;
     }
 
-    /** Numbers and sends a request. Unless it is refused at once, the reading thread completes its result. */
-    void call(Request request, CompletableFuture<JsonElement> result) {
-        try {
-            byte[] line = request.numbered(LAST_ID.incrementAndGet()).line();
-            admit(request.id(), line, result);
-        } catch (KestrelException e) {
-            result.completeExceptionally(e);
-        }
+    /** Sends a call. Unless this throws, the reading thread finishes it. */
+    void call(Call<?> call) {
+        admit(call, call.request.line());
     }
 
-    private synchronized void admit(long id, byte[] line, CompletableFuture<JsonElement> result) {
+    private synchronized void admit(Call<?> call, byte[] line) {
         if (ended) {
             throw new KestrelException(Reason.REFUSED, "the session is closed, or has lost its sidecar");
         }
         if (calls.size() >= MAX_CALLS || callBytes + line.length > MAX_BYTES) {
             throw new KestrelException(Reason.REFUSED, "the session has too many operations unfinished");
         }
-        calls.put(id, new Call(result, line.length));
+        call.bytes = line.length;
+        call.dueMillis = ageMillis + call.request.patienceMillis(connection.timeoutMillis());
+        firstDueMillis = Math.min(firstDueMillis, call.dueMillis);
+        Long id = call.request.id();
+        try {
+            calls.put(id, call);
+            unsent.add(line);
+        } catch (Throwable e) {
+            calls.remove(id);
+            throw e;
+        }
         callBytes += line.length;
-        unsent.add(line);
         notifyAll();
     }
 
     synchronized void tell(Request request) {
-        unsent.add(request.line());
-        notifyAll();
+        if (!ended) {
+            unsent.add(request.line());
+            notifyAll();
+        }
     }
 
-    /** Sends a sign of life, ahead of the calls that wait. */
-    synchronized void pulse() {
-        pulseDue = true;
+    /** Has the sidecar give back whatever a call has been or will be granted. */
+    void withdraw(Request request) {
+        tell(new Request(connection.revised() ? "withdraw" : "cancel").numbered(request.id()));
+    }
+
+    /** Sends a sign of life, ahead of the calls that wait, and gives up those that are out of time. */
+    void pulse() {
+        if (notePulse()) {
+            for (Call<?> call : overdue()) {
+                var failure = new KestrelException(Reason.UNKNOWN, "the sidecar has not answered in time");
+                call.result.completeExceptionally(failure);
+            }
+        }
+    }
+
+    /** Says whether a call may be overdue. */
+    private synchronized boolean notePulse() {
+        pulseDue = !ended;
         notifyAll();
         unanswered++;
         if (unanswered > UNANSWERED_PULSES) {
             hangUp();
         }
+        long nowMillis = Clock.SYSTEM.micros() / 1000;
+        ageMillis += Math.min(nowMillis - pulsedMillis, LONGEST_PULSE_MILLIS);
+        pulsedMillis = nowMillis;
+        return ageMillis >= firstDueMillis;
+    }
+
+    private synchronized List<Call<?>> overdue() {
+        List<Call<?>> open = calls.values().stream().filter(call -> !call.result.isDone()).toList();
+        firstDueMillis = open.stream().mapToLong(call -> call.dueMillis).min().orElse(Long.MAX_VALUE);
+        return open.stream().filter(call -> call.dueMillis <= ageMillis).toList();
     }
 
     void hangUp() {
         connection.close();
     }
 
-    /** Reads until the connection ends. {@code onEnd} comes before the unanswered calls fail. */
+    /**
+     * Reads until the connection ends. {@code onEnd} comes before the unanswered calls fail. If this throws, call it
+     * again to finish the ending.
+     */
     void run(Consumer<JsonObject> onEvent, Runnable onEnd) {
-        Threads.start("kestrel-sender", this::send);
         try {
-            while (true) {
-                take(connection.read(), onEvent);
+            if (begin()) {
+                Threads.start("kestrel-sender", this::send);
+                while (true) {
+                    take(connection.read(), onEvent);
+                }
             }
         } catch (IOException e) {
             // Whatever the cause, the session is over on this connection.
         } finally {
-            List<Call> left = end();
+            end();
             onEnd.run();
             hangUp();
-            var error = new KestrelException(Reason.UNKNOWN, "the connection to the sidecar has ended");
-            left.forEach(call -> call.result.completeExceptionally(error));
+            for (Call<?> call : unfinished()) {
+                call.fail(new KestrelException(Reason.UNKNOWN, "the connection to the sidecar has ended"));
+                forget(call);
+            }
         }
     }
 
@@ -111,12 +155,15 @@ final class Link {
             onEvent.accept(message);
             return;
         }
-        Call call = answered(message.get("id").getAsLong());
-        if (message.has("error")) {
-            call.result.completeExceptionally(Json.failure(message));
-        } else {
-            call.result.complete(message.get("result"));
-        }
+        Call<?> call = find(message.get("id").getAsLong());
+        call.finish(message);
+        forget(call);
+    }
+
+    private synchronized boolean begin() {
+        boolean first = !begun;
+        begun = true;
+        return first;
     }
 
     private synchronized void noteRead() {
@@ -124,19 +171,23 @@ final class Link {
         unanswered = 0;
     }
 
-    private synchronized Call answered(long id) {
-        Call call = calls.remove(id);
-        callBytes -= call.bytes;
-        return call;
+    private synchronized Call<?> find(long id) {
+        return calls.get(id);
     }
 
-    private synchronized List<Call> end() {
+    private synchronized List<Call<?>> unfinished() {
+        return List.copyOf(calls.values());
+    }
+
+    private synchronized void forget(Call<?> call) {
+        calls.remove(call.request.id());
+        callBytes -= call.bytes;
+    }
+
+    private synchronized void end() {
         ended = true;
-        notifyAll();
-        List<Call> left = List.copyOf(calls.values());
-        calls.clear();
         unsent.clear();
-        return left;
+        notifyAll();
     }
 
     private void send() throws InterruptedException {
@@ -146,6 +197,9 @@ final class Link {
             }
         } catch (IOException e) {
             // The reader finds the end too, after the sidecar's last words.
+        } catch (Throwable e) {
+            Threads.persist(hangUp);
+            throw e;
         }
     }
 

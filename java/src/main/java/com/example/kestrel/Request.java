@@ -3,10 +3,14 @@ package com.example.kestrel;
 import com.example.kestrel.KestrelException.Reason;
 import com.google.gson.JsonObject;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 
 /** A message to the sidecar. */
 final class Request {
     private static final int MAX_BYTES = 8 << 20;
+    /** A call that gives up takes up to a second to leave its queue. */
+    private static final long LEAVING_MILLIS = 1_500;
+    private static final Set<String> ENDLESS = Set.of("request", "drain");
 
     private final JsonObject fields = new JsonObject();
     private long id;
@@ -46,6 +50,14 @@ final class Request {
 
     long id() {
         return id;
+    }
+
+    /** Returns how long the call may take, given the time for one that waits for nobody. */
+    long patienceMillis(long usual) {
+        if (fields.has("timeout_ms")) {
+            return fields.get("timeout_ms").getAsLong() + LEAVING_MILLIS;
+        }
+        return fields.has("wait") || ENDLESS.contains(fields.get("call").getAsString()) ? Long.MAX_VALUE / 2 : usual;
     }
 
     byte[] line() {

@@ -4,7 +4,7 @@ import com.example.kestrel.KestrelException.Reason;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +15,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A controller's claim to be alive, which the sidecar renews for as long as this JVM runs. If the sidecar goes, all
- * leases are lost, and the session opens again once it is back.
+ * A controller's claim to be alive, which the sidecar renews for as long as this JVM runs. If the sidecar goes, or
+ * the library cannot read or send, all leases are lost, and the session opens again as soon as it can.
  *
  * <p>An interrupt withdraws an acquire, and ends the wait for a drain. Every call still reports its true outcome, and
  * leaves the thread interrupted.
@@ -33,8 +33,11 @@ public final class Session implements AutoCloseable {
     private final CountDownLatch ended = new CountDownLatch(1);
     /** Held while the session closes, or takes a new link. */
     private final Object changing = new Object();
+    /** The values that have come ahead of their grants. Only the reading thread uses it. */
+    private final Map<Lease.Name, byte[]> valuesAhead = new HashMap<>();
     private volatile Link link;
-    private volatile Thread reader;
+    /** The threads that run futures' dependent stages. */
+    private volatile List<Thread> completing = List.of();
     private volatile String site;
     private volatile boolean draining;
 
@@ -45,9 +48,17 @@ public final class Session implements AutoCloseable {
         beliefs = new Beliefs(controller, lease -> link.tell(new Request("finished").about(lease)));
         warmUp();
         link = open();
-        Threads.start("kestrel-reader", this::run);
-        Threads.start("kestrel-pulse", this::pulse);
-        Threads.start("kestrel-events", beliefs::deliver);
+        try {
+            Threads.start("kestrel-events", beliefs::deliver);
+            Thread pulser = Threads.start("kestrel-pulse", this::pulse);
+            completing = List.of(pulser, Threads.start("kestrel-reader", this::run));
+        } catch (Throwable e) {
+            closing.countDown();
+            ended.countDown();
+            link.hangUp();
+            beliefs.stop();
+            throw e;
+        }
     }
 
     /** Returns where the session was opened. Others know the controller as {@code name@site}. */
@@ -102,7 +113,7 @@ public final class Session implements AutoCloseable {
     /** Reserves amounts of a host that matches, and saves a value with them. The session must have no pool. */
     public Reservation place(Query query, Map<String, Long> amounts, byte[] value) {
         Request request = new Request("place").with("query", query.terms).with("amounts", amounts).with("value", value);
-        return callInterruptibly(request, result -> new Reservation(
+        return awaitGrant(request, result -> new Reservation(
                 Json.GSON.fromJson(result.getAsJsonObject().get("host"), Answer.Host.class),
                 known(leasesOf(result.getAsJsonObject().get("leases")).get(0))));
     }
@@ -161,12 +172,27 @@ public final class Session implements AutoCloseable {
 
     /** Sends a call. Its result is converted in the reading thread, before any later message is read. */
     <T> CompletableFuture<T> start(Request request, Function<JsonElement, T> convert, List<?> leaving) {
-        var answer = new CompletableFuture<JsonElement>();
-        CompletableFuture<T> result = answer.whenComplete((any, error) -> leaving.forEach(beliefs::settle))
-                .thenApply(convert);
-        leaving.forEach(beliefs::leave);
-        link.call(request, answer);
-        return result;
+        var call = new Call<>(request, convert, beliefs, leaving);
+        Link current = link;
+        try {
+            call.prepare();
+            current.call(call);
+        } catch (KestrelException e) {
+            call.fail(e);
+        } catch (Throwable e) {
+            abandon(call, current);
+            throw e;
+        }
+        return call.result;
+    }
+
+    /** Leaves no lease renewed and yet never held, after a call that could not be sent. */
+    private static void abandon(Call<?> call, Link on) {
+        try {
+            call.settle();
+        } catch (Throwable e) {
+            on.hangUp();
+        }
     }
 
     <T> T await(Supplier<CompletableFuture<T>> call) {
@@ -174,7 +200,7 @@ public final class Session implements AutoCloseable {
     }
 
     private <T> T await(Supplier<CompletableFuture<T>> call, Runnable onInterrupt) {
-        if (Thread.currentThread() == reader) {
+        if (completing.contains(Thread.currentThread())) {
             throw new KestrelException(Reason.INVALID, "a future's dependent stage must not wait for a call");
         }
         CompletableFuture<T> result = call.get();
@@ -203,16 +229,35 @@ public final class Session implements AutoCloseable {
                 () -> link.tell(new Request("cancel").numbered(request.id())));
     }
 
+    private <T> T awaitGrant(Request request, Function<JsonElement, T> convert) {
+        try {
+            return callInterruptibly(request, convert);
+        } catch (Throwable e) {
+            if (!(e instanceof KestrelException failure) || failure.reason() == Reason.UNKNOWN) {
+                link.withdraw(request);
+            }
+            throw e;
+        }
+    }
+
     private List<Lease> ask(Request request, AcquireOption... options) {
         for (AcquireOption option : options) {
             request.with(option.field, option.value);
         }
-        return callInterruptibly(request, grants -> leasesOf(grants).stream().map(this::known).toList());
+        return awaitGrant(request, grants -> leasesOf(grants).stream().map(this::known).toList());
     }
 
     private List<Lease> leasesOf(JsonElement grants) {
-        return Arrays.stream(Json.GSON.fromJson(grants, Lease.Grant[].class))
-                .map(grant -> new Lease(this, grant)).toList();
+        List<Lease.Grant> all = List.of(Json.GSON.fromJson(grants, Lease.Grant[].class));
+        List<Lease> leases = all.stream().map(grant -> new Lease(this, grant, valueOf(grant))).toList();
+        if (all.stream().anyMatch(grant -> grant.value() == null)) {
+            valuesAhead.clear();
+        }
+        return leases;
+    }
+
+    private byte[] valueOf(Lease.Grant grant) {
+        return grant.value() == null ? valuesAhead.get(new Lease.Name(grant.key(), grant.fence())) : grant.value();
     }
 
     /** Returns the session's own lease for one in an answer. If it has none, that has ended already. */
@@ -247,43 +292,48 @@ public final class Session implements AutoCloseable {
 
     private Link open() {
         var connection = new Connection(socket);
-        JsonObject answer = connection.ask(draining ? openingDrained : opening, Reason.REFUSED);
-        site = answer.getAsJsonObject("result").get("site").getAsString();
-        return new Link(connection);
+        try {
+            Request terms = draining ? openingDrained : opening;
+            terms.with("values_ahead", connection.revised() ? Boolean.TRUE : null);
+            site = connection.ask(terms, Reason.REFUSED).getAsJsonObject("result").get("site").getAsString();
+            return new Link(connection);
+        } catch (Throwable e) {
+            connection.close();
+            throw e;
+        }
     }
 
     private void run() throws InterruptedException {
-        reader = Thread.currentThread();
-        try {
+        while (true) {
             link.run(this::onEvent, beliefs::loseAll);
-            while (!closing.await(REOPEN_MILLIS, TimeUnit.MILLISECONDS)) {
-                try {
-                    reopen().run(this::onEvent, beliefs::loseAll);
-                } catch (KestrelException e) {
-                    // The sidecar, or its node, is not back yet.
-                }
+            valuesAhead.clear();
+            if (closing.await(REOPEN_MILLIS, TimeUnit.MILLISECONDS)) {
+                break;
             }
-        } finally {
-            ended.countDown();
-            beliefs.stop();
+            reopen();
         }
+        ended.countDown();
+        beliefs.stop();
     }
 
-    private Link reopen() {
-        Link next = open();
-        synchronized (changing) {
-            link = next;
-            if (closing.getCount() == 0) {
-                next.hangUp();
+    private void reopen() {
+        try {
+            Link next = open();
+            synchronized (changing) {
+                if (closing.getCount() == 0) {
+                    next.hangUp();
+                }
+                link = next;
             }
+        } catch (KestrelException e) {
+            // The sidecar, or its node, is not back yet.
         }
-        return next;
     }
 
     private void pulse() throws InterruptedException {
         while (!ended.await(Link.PULSE_MILLIS, TimeUnit.MILLISECONDS)) {
+            beliefs.tick();
             link.pulse();
-            beliefs.check();
         }
     }
 
@@ -291,6 +341,8 @@ public final class Session implements AutoCloseable {
         String event = message.get("event").getAsString();
         switch (event) {
             case "deadline" -> beliefs.setDeadline(message.get("until_us").getAsLong());
+            case "value" -> valuesAhead.put(Json.GSON.fromJson(message, Lease.Name.class),
+                    Json.GSON.fromJson(message.get("value"), byte[].class));
             case "granted" -> beliefs.grant(leasesOf(message.get("leases")));
             default -> Json.constant(Event.Kind.values(), event).ifPresent(kind ->
                     beliefs.change(beliefs.find(Json.GSON.fromJson(message, Lease.Name.class)), kind));

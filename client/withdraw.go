@@ -1,0 +1,74 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+// finishPeriod is how often a withdrawal looks whether the controller has finished.
+const finishPeriod = 5 * time.Millisecond
+
+// acquireName is what the cancel of an acquire must say.
+type acquireName struct{ id, date uint64 }
+
+// Withdraw undoes the acquire that was granted the lease, for a caller in another program that has given up on its answer.
+// The lease and all that came with it are recalled. Once the controller has finished with them, their records go back as if the
+// acquire had failed. It does nothing to a lease that came in another way, or if another acquire has returned one of the rest.
+func (l *Lease) Withdraw() {
+	s := l.session
+	s.mu.Lock()
+	defer s.unlock()
+	if l.answers.id == 0 || slices.ContainsFunc(l.companions, func(mate *Lease) bool { return mate.asked.Load() }) {
+		return
+	}
+	c := &claim{session: s, key: l.key, id: l.answers.id, date: l.answers.date, concluded: true, withdrawn: true, cleared: make(chan struct{})}
+	l.answers = acquireName{}
+	lot := append([]*Lease{l}, l.companions...)
+	for _, each := range lot {
+		// This keeps the recall from ending in a release, which would leave the record in the session's pool.
+		each.lingering++
+		each.recall()
+	}
+	go func() {
+		for !c.takeBack(lot) && sleep.For(s.life, finishPeriod) {
+			continue
+		}
+	}()
+}
+
+// takeBack ends the leases and cancels their acquire, unless the controller has yet to finish with one.
+func (c *claim) takeBack(lot []*Lease) (done bool) {
+	s := c.session
+	s.mu.Lock()
+	defer s.unlock()
+	busy := func(l *Lease) bool { return l.working || l.recallUnseen || l.lingering > 1 || l.writes.Len() > 0 }
+	if slices.ContainsFunc(lot, busy) {
+		return false
+	}
+	var ended []fenced
+	for _, l := range lot {
+		if l.ended == nil {
+			ended = append(ended, fenced{l.key, l.fence})
+			s.shun(l.key, l.fence)
+			l.end(ErrReleased)
+			l.drop()
+		}
+	}
+	for _, l := range lot {
+		l.lingering--
+		l.releaseRecalled()
+	}
+	if len(ended) == 0 {
+		return true
+	}
+	s.claims[c.key] = append(s.claims[c.key], c)
+	c.cancel()
+	go func() {
+		// The cancel ends no mate that was pushed.
+		<-c.cleared
+		s.releaseLot(ended, returnTerms{})
+	}()
+	return true
+}

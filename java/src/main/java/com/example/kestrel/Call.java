@@ -1,0 +1,60 @@
+package com.example.kestrel;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** One call of a session. Its first outcome is the one that counts. */
+final class Call<T> {
+    /** All links share it, so that a late cancel never names a call of the next. */
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    final Request request;
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    /** The length of its line. */
+    int bytes;
+    /** The age of its link at which it is given up. */
+    long dueMillis = Long.MAX_VALUE;
+
+    private final Function<JsonElement, T> convert;
+    private final Beliefs beliefs;
+    private final List<?> leaving;
+
+    /** The result is converted before any later message is read. The call may give the leaving leases or lots away. */
+    Call(Request request, Function<JsonElement, T> convert, Beliefs beliefs, List<?> leaving) {
+        this.request = request.numbered(LAST_ID.incrementAndGet());
+        this.convert = convert;
+        this.beliefs = beliefs;
+        this.leaving = leaving;
+    }
+
+    void prepare() {
+        for (Object each : leaving) {
+            beliefs.leave(each, this);
+        }
+    }
+
+    void finish(JsonObject answer) {
+        if (answer.has("error")) {
+            fail(Json.failure(answer));
+        } else {
+            settle();
+            result.complete(convert.apply(answer.get("result")));
+        }
+    }
+
+    /** Is for a call that the sidecar is done with, or never got. It may be repeated. */
+    void fail(KestrelException failure) {
+        settle();
+        result.completeExceptionally(failure);
+    }
+
+    void settle() {
+        for (Object each : leaving) {
+            beliefs.settle(each, this);
+        }
+    }
+}
