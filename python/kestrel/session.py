@@ -53,7 +53,7 @@ class Session:
         self._closed = threading.Event()
         # Held while a node is asked to close the session, which it can confirm only once.
         self._closing, self._close_confirmed = threading.RLock(), False
-        self._close_tried = threading.Event()
+        self._close_tried, self._close_tries = threading.Event(), 0
         self._stream: Connection | None = None
         # A signal's handler can raise just after a condition has taken its lock, so that is taken directly.
         self._lock = threading.RLock()
@@ -173,11 +173,16 @@ class Session:
                 with suppress(OSError):
                     stream.shutdown(socket.SHUT_RDWR)
             self._changed.notify_all()
-        deadline = self._transport.deadline()
+        tries = self._close_tries
         try:
             with self._closing:
                 if not self._close_confirmed:
-                    self._call("CloseSession", deadline=deadline)
+                    if self._close_tries != tries:
+                        raise Unknown("another thread's close has used up the time, and is not confirmed")
+                    try:
+                        self._call("CloseSession")
+                    finally:
+                        self._close_tries += 1
                     self._close_confirmed = True
         except Refused as error:
             raise Unknown(

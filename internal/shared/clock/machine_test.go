@@ -52,8 +52,8 @@ func TestAPauseBetweenReadingsIsNeitherASuspendNorASlew(t *testing.T) {
 	m.uncounted()
 	k.pause = func() time.Duration { return time.Duration(random.IntN(2)) * time.Second }
 	for range 100 {
-		earliest, now := k.raw, Time(0)
-		now = m.now()
+		earliest := k.raw
+		now := m.now()
 		require.True(t, earliest <= now && now <= k.raw)
 		require.LessOrEqual(t, m.uncounted(), time.Duration(0))
 	}
