@@ -31,6 +31,7 @@ import (
 // parts start in this order and stop in the opposite one. A part registers its services, handlers
 // and checks, and must not wait for other nodes. No port accepts until all have started.
 var parts = []func(*Node) error{
+	(*Node).noteUnsavedHosts,
 	(*Node).startTrail,
 	(*Node).startHealth,
 	(*Node).startRoutes,

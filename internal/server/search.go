@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -35,6 +36,23 @@ func (n *Node) startSearch() error {
 	n.Go("search", service.Run)
 	n.Go("agents", n.shedAgents)
 	return nil
+}
+
+// noteUnsavedHosts comes before the node saves anything, which would hide what release its disk is from.
+func (n *Node) noteUnsavedHosts() error {
+	if n.membership.disk != 0 || !savedNoHosts(os.DirFS(n.Config.DataDir)) {
+		return nil
+	}
+	return search.MarkUnsaved(n.Config.DataDir)
+}
+
+// savedNoHosts reports whether a data directory was last used by a release up to 0.4.0, which kept a site's hosts only in memory.
+func savedNoHosts(dataDir fs.FS) bool {
+	has := func(pattern string) bool {
+		names, _ := fs.Glob(dataDir, pattern) // The patterns are constants.
+		return len(names) > 0
+	}
+	return has("maps*") && !has("search-*") && !has("*.log-format-[5-9]") && !has("*.log-format-??")
 }
 
 // stranded reports whether the fleet may have sites that the node cannot know of. Its files may be old, so a disk that was emptied

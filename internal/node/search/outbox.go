@@ -37,7 +37,7 @@ type outboxFile struct {
 	saved, begun uint64
 	// thisSave is closed when the save under way ends, and nextSave when the one after it does.
 	thisSave, nextSave chan struct{}
-	// retryAt is when to save though nothing has changed. It is Forever unless the last save failed, or there are leftovers.
+	// retryAt is when to save though nothing has changed. It is Forever unless the last save failed, there are leftovers, or there is no file.
 	retryAt clock.Time
 }
 
@@ -48,13 +48,14 @@ func (s *Service) OpenOutbox(dataDir string, log *slog.Logger) {
 	saved := &searchwire.SavedChanges{}
 	err := readSealed(filepath.Join(dataDir, changesFile), saved)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+		// A disk without the file could pass for one of an old release.
+		err, f.retryAt = nil, clock.Never
 	}
 	if f.leftovers = rollFiles(dataDir); saved.Outbox == nil && len(f.leftovers)+len(saved.Changes) > 0 {
 		saved.Outbox, err = convertRoll(dataDir, saved.Changes, err)
 	}
 	if _, statErr := os.Stat(filepath.Join(dataDir, unsavedFile)); statErr == nil {
-		err = errors.Join(err, errors.New("the disk was full or failing while hosts arrived"))
+		err = errors.Join(err, errors.New("the disk was full or failing while hosts arrived, or is from a release that saved none"))
 	}
 	if len(f.leftovers) > 0 {
 		f.retryAt = clock.Never
@@ -117,7 +118,7 @@ func (f *outboxFile) write(outbox *searchwire.Outbox) error {
 	path, unsaved := filepath.Join(f.dir, changesFile), filepath.Join(f.dir, unsavedFile)
 	err := f.replace(path, seal(&searchwire.SavedChanges{Outbox: outbox}))
 	if err != nil && hasArrivals(outbox) {
-		return errors.Join(err, os.WriteFile(unsaved, nil, 0o600), durable.Sync(f.dir))
+		return errors.Join(err, MarkUnsaved(f.dir))
 	}
 	// All arrivals have committed, so what a full disk still has could only bring back hosts that have retired since.
 	obsolete := append(slices.Clone(f.leftovers), unsaved)
@@ -130,6 +131,11 @@ func (f *outboxFile) write(outbox *searchwire.Outbox) error {
 		}
 	}
 	return err
+}
+
+// MarkUnsaved has the next service that opens a data directory await hosts whose names are lost.
+func MarkUnsaved(dataDir string) error {
+	return errors.Join(os.WriteFile(filepath.Join(dataDir, unsavedFile), nil, 0o600), durable.Sync(dataDir))
 }
 
 func replace(path string, content []byte) error {
