@@ -75,6 +75,7 @@ func run() error {
 	flag.Float64Var(&options.Limits.CPU, "site-cpu", 0, "the most `cores` that a node may use")
 	megabytes := flag.Int64("site-memory", 0, "the most `MB` that a node may use")
 	flag.BoolVar(&options.Lasting, "lasting", false, "let every round's faults outlast the promised 15 s")
+	flag.BoolVar(&options.SavedNoHosts, "saved-no-hosts", false, "the -from release is 0.4.0 or older, so the upgrade ends by declaring silent hosts gone")
 	flag.BoolVar(&options.ExcuseSilentHosts, "excuse-silent-hosts", false, "while a node runs the -from release; 0.1.0 made no promise about them")
 	flag.IntVar(&options.Large, "large", 200, "one write in this many has a value of up to 250 kB")
 	flag.IntVar(&options.Bulk, "bulk", 0, "more records for each site, to which every write is of up to 16 kB")

@@ -226,6 +226,9 @@ func (o *round) loseDisk(old bool) {
 				age = len(images) - 1
 			}
 			o.say("restore image %d of %s", age%len(images), site.Name)
+			if image := age % len(images); image > 0 && image < o.earlierImages[site] {
+				o.wentBack = append(o.wentBack, site)
+			}
 			o.check(os.CopyFS(site.DataDir, os.DirFS(images[age%len(images)])))
 		}
 	}, func() { o.check(site.Start()) })

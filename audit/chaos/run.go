@@ -37,6 +37,8 @@ type Options struct {
 	Next string
 	// OldActor, unless empty, is the audit of an earlier release. All actors start as its, and half stay so.
 	OldActor string
+	// SavedNoHosts says that From is 0.4.0 or older, so that its disks flag their sites until an operator's word.
+	SavedNoHosts bool
 	// ExcuseSilentHosts says that From makes no promise about hosts that fall silent.
 	ExcuseSilentHosts bool
 	Rounds            int
@@ -125,6 +127,9 @@ type run struct {
 	upgraded bool
 	// images are old copies of each site's disk.
 	images map[*launch.Site][]string
+	// earlierImages counts those of each site that From wrote, and wentBack has the sites that have started on one.
+	earlierImages map[*launch.Site]int
+	wentBack      []*launch.Site
 	// errands are the operator's calls in progress.
 	errands sync.WaitGroup
 	err     error

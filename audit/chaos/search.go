@@ -22,6 +22,7 @@ func (r *run) stopInSight() (stopped []record.Host) {
 	if r.Small || r.awaitHealth() == nil {
 		return nil
 	}
+	r.forgetSilent(r.wentBack)
 	defer r.sleep(noticeTime)
 	for _, name := range r.names {
 		local, err := client.Dial([]string{r.cluster.Site(name).Addr}, client.WithDialer(r.dial))

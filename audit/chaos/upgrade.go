@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/audit/record"
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 )
 
@@ -50,12 +51,37 @@ func (r *run) upgrade() {
 	}
 	o.play(1)
 	r.awaitHealth()
+	r.forgetSilent(r.cluster.Sites)
+	r.earlierImages = map[*launch.Site]int{}
+	for site, images := range r.images {
+		r.earlierImages[site] = len(images)
+	}
 	for i, p := range r.actors {
 		if p.argv != nil && i%2 == 0 {
 			p.end(syscall.SIGTERM)
 			p.argv = nil
 			r.startActor(p)
 		}
+	}
+}
+
+// forgetSilent is the last step of an upgrade from a release that saved no hosts.
+func (r *run) forgetSilent(sites []*launch.Site) {
+	if !r.SavedNoHosts || len(sites) == 0 {
+		return
+	}
+	defer r.log.End(r.log.Begin(record.Entry{Kind: record.Forget}), nil)
+	for _, site := range sites {
+		local, err := client.Dial([]string{site.Addr}, client.WithDialer(r.dial))
+		if r.check(err); err != nil {
+			continue
+		}
+		// A node refuses until it has read its list.
+		began := time.Now()
+		for err = local.ForgetSilent(r.ctx); err != nil && time.Since(began) < flagLimit; err = local.ForgetSilent(r.ctx) {
+			r.sleep(200 * time.Millisecond)
+		}
+		r.check(errors.Join(err, local.Close()))
 	}
 }
 

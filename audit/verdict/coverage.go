@@ -80,6 +80,7 @@ func (c *checker) checkCoverage(e *record.Entry, hosts map[string]*host, returne
 		if heard := h.heard(q.At - freshness); heard != nil && q.At-heard.Call > forgotten {
 			flagged = flagged || len(c.kinds[record.Earlier]) > 0 && h.heldBetween(heard.Call, q.At) != nil
 		}
+		flagged = flagged || c.declaredGone(h, q.At)
 		last := made[len(made)-1].entry
 		if silence := q.At - last.Call; upgraded && noticed < silence && (silence < forgotten || len(c.kinds[record.Earlier]) == 0) &&
 			last.Outcome == record.OK && !c.restarted(h.site, last.Call, q.At) {
@@ -109,6 +110,14 @@ func (c *checker) checkCoverage(e *record.Entry, hosts map[string]*host, returne
 			c.broken("search-complete", "the answer lacks "+h.id+", and does not flag its site", e, last, h.heldBetween(0, q.At), h.heard(q.At-freshness))
 		}
 	}
+}
+
+// declaredGone reports whether the operator's word may have ended the wait for a host, which has not been heard since.
+func (c *checker) declaredGone(h *host, at time.Duration) bool {
+	return slices.ContainsFunc(c.kinds[record.Forget], func(word *record.Entry) bool {
+		heard := h.heard(at - freshness)
+		return word.Call < at && (heard == nil || heard.Call < word.Return)
+	})
 }
 
 // matchedThroughout counts reports that failed too: a host that its node could not hear is a
