@@ -39,6 +39,7 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool)
 		}
 		switch event.Kind {
 		case kestrelv1.SessionEvent_GRANTED:
+			s.homes.note(event.Grant)
 			s.streamed(a, event.Grant)
 		case kestrelv1.SessionEvent_REVOKED:
 			s.revoked(event.Grant)
@@ -59,6 +60,7 @@ func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
 
 // take makes a lease of a grant, for the claim that asked for it or its bundle, if any.
 func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
+	s.homes.note(grant)
 	fence := Fence(grant.GetFence())
 	if l := s.leases[grant.GetKey()]; l != nil && l.fence >= fence {
 		if l.fence == fence && grant.Epoch >= l.epoch {
@@ -111,6 +113,8 @@ func (s *Session) wants(grant *kestrelv1.Grant, asker *claim) bool {
 		return false
 	case asker != nil:
 		return !asker.concluded
+	case s.homes.outdate(grant):
+		return false
 	}
 	// An unknown lease that comes as recalled or repeated may be one that was just released or lost,
 	// so it must never be believed.
@@ -207,6 +211,10 @@ func (s *Session) homeMoved(a *attachment, home string, waiting []uint64) {
 // refuse gives back some new grants of one bundle. One that a cancel is about to undo is left to that:
 // a release would pass the record to this session's pool.
 func (s *Session) refuse(grants ...*kestrelv1.Grant) {
+	if slices.ContainsFunc(grants, s.homes.outdate) {
+		// The home's present cell repeats them, if they are still the session's.
+		return
+	}
 	// A move may have overtaken their originals. The cell then grants them again, so all must be named or none.
 	overtaken := !s.closing && !slices.ContainsFunc(grants, func(grant *kestrelv1.Grant) bool {
 		key := grant.GetKey()
@@ -238,8 +246,8 @@ func (s *Session) discard(key string, fence Fence, declined bool) {
 	}
 }
 
-// shun keeps a grant from becoming a lease. The cell from which the record's home has just moved may
-// still push it, under a deadline that can last one more TTL.
+// shun keeps a grant that comes again from being given back twice. No belief depends on how long that lasts:
+// a cell that sends it again says so, and [homes] stops one that the home has left.
 func (s *Session) shun(key string, fence Fence) {
 	if fence >= s.returned[key] {
 		delete(s.returned, key)

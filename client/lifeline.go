@@ -18,14 +18,27 @@ const (
 
 // renewals remembers when the recent renewals were sent.
 type renewals struct {
-	last uint64
-	sent [rememberedRenewals]clock.Instant
+	last  uint64
+	sent  [rememberedRenewals]clock.Instant
+	first clock.Instant
 }
 
 func (r *renewals) next() uint64 {
 	r.last++
 	r.sent[r.last%rememberedRenewals] = clock.Present()
+	if r.last == 1 {
+		r.first = r.sent[1]
+	}
 	return r.last
+}
+
+// sentAtUs is as in a renewal's request, where zero is no time.
+func (r *renewals) sentAtUs(sequence uint64) uint64 {
+	sent, known := r.sentAt(sequence)
+	if !known {
+		return 0
+	}
+	return uint64(sent.Sub(r.first).Microseconds()) + 1
 }
 
 func (r *renewals) sentAt(sequence uint64) (clock.Instant, bool) {

@@ -119,6 +119,7 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 		Capacity:   uint32(s.controller.Capacity),
 		Failback:   s.controller.Failback,
 		Draining:   s.draining,
+		SingleUse:  true,
 	}
 	if s.closing {
 		request.Capacity = 0

@@ -97,3 +97,18 @@ func TestACreationOutlivesAMove(t *testing.T) {
 		})
 	}
 }
+
+func TestTheOldCellsLatePushRevivesNoGrant(t *testing.T) {
+	playBetweenCells(t, func(s *scene) {
+		s.a.push(at(2, 20, 1), repeat(bundled(key, 7, 0, false)))
+		s.a.next().succeed()
+		time.Sleep(time.Minute)
+		s.a.push(at(1, 10, 1), bundled(key, 7, 0, false))
+		s.a.expectNothing()
+		s.told()
+
+		// After a restore, an earlier epoch has later fences.
+		s.a.push(at(1, 10, 2), bundled(key, 8, 0, false))
+		s.told(client.Granted)
+	})
+}

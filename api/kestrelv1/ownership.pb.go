@@ -513,7 +513,10 @@ type OpenSessionRequest struct {
 	// 16 random bytes that name the controller's process. On Linux it has bound a Unix datagram socket to the abstract name
 	// "kestrel-presence-" and these in lower-case hex, which every process that acts on the session's leases keeps open for life.
 	// A node that finds that name now, and misses it after a KeepAlive stream has ended, closes the session as crashed.
-	Presence      []byte `protobuf:"bytes,16,opt,name=presence,proto3" json:"presence,omitempty"`
+	Presence []byte `protobuf:"bytes,16,opt,name=presence,proto3" json:"presence,omitempty"`
+	// No later session will have this token. Without this promise, a CloseSession just after the session was carried here
+	// may fail with UNKNOWN, since a cell cannot tell it from a late one that would end a later session's leases.
+	SingleUse     bool `protobuf:"varint,60,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +663,13 @@ func (x *OpenSessionRequest) GetPresence() []byte {
 	return nil
 }
 
+func (x *OpenSessionRequest) GetSingleUse() bool {
+	if x != nil {
+		return x.SingleUse
+	}
+	return false
+}
+
 type OpenSessionResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Session         string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -797,7 +807,11 @@ type RenewRequest struct {
 	// What remains of the last `time_left_ms` from the session's own node, if that was not zero.
 	TimeLeftMs int32 `protobuf:"zigzag32,131,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
 	// In the first renewal after a move: for how much longer the session believes in all its leases.
-	BelievesMs    uint32 `protobuf:"varint,132,opt,name=believes_ms,json=believesMs,proto3" json:"believes_ms,omitempty"`
+	BelievesMs uint32 `protobuf:"varint,132,opt,name=believes_ms,json=believesMs,proto3" json:"believes_ms,omitempty"`
+	// The moment from which the client counts this renewal's deadline, in microseconds on that clock, from any origin that lasts
+	// for the session. It is below 2^53. With it, a node whose own clock has stood still confirms nothing too late. Without it,
+	// a node that has lost its sponsors needs a write to the cell for each confirmation, and slow links put off a failover.
+	SentAtUs      uint64 `protobuf:"varint,60,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +916,13 @@ func (x *RenewRequest) GetBelievesMs() uint32 {
 	return 0
 }
 
+func (x *RenewRequest) GetSentAtUs() uint64 {
+	if x != nil {
+		return x.SentAtUs
+	}
+	return 0
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For 3 s the node has got no write through to one of the session's cells, or no events from it. Another may do better.
@@ -929,7 +950,9 @@ type RenewResponse struct {
 	Echo []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
 	// Where the node's links are lossy: how long the session has left to get a write through. It may be negative.
 	// Pass it on in renewals, so that no move starts that time anew.
-	TimeLeftMs    *int32 `protobuf:"zigzag32,130,opt,name=time_left_ms,json=timeLeftMs,proto3,oneof" json:"time_left_ms,omitempty"`
+	TimeLeftMs *int32 `protobuf:"zigzag32,130,opt,name=time_left_ms,json=timeLeftMs,proto3,oneof" json:"time_left_ms,omitempty"`
+	// In Renew: the node knows `sent_at_us`. One of 0.6.0 refuses that field in JSON.
+	TakesSentAt   bool `protobuf:"varint,60,opt,name=takes_sent_at,json=takesSentAt,proto3" json:"takes_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1069,13 @@ func (x *RenewResponse) GetTimeLeftMs() int32 {
 		return *x.TimeLeftMs
 	}
 	return 0
+}
+
+func (x *RenewResponse) GetTakesSentAt() bool {
+	if x != nil {
+		return x.TakesSentAt
+	}
+	return false
 }
 
 // Confirmation is what a majority of one cell said of the session.
@@ -4479,7 +4509,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xca\x03\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xe9\x03\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4498,7 +4528,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\vown_address\x18\x0e \x01(\tR\n" +
 	"ownAddress\x12\x1a\n" +
 	"\bdeclines\x18\x0f \x01(\bR\bdeclines\x12\x1a\n" +
-	"\bpresence\x18\x10 \x01(\fR\bpresence\"\xa9\x02\n" +
+	"\bpresence\x18\x10 \x01(\fR\bpresence\x12\x1d\n" +
+	"\n" +
+	"single_use\x18< \x01(\bR\tsingleUse\"\xa9\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -4511,7 +4543,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\freadable_key\x18\a \x01(\tR\vreadableKey\x12\x19\n" +
 	"\bown_site\x18\b \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\t \x01(\tR\n" +
-	"ownAddress\"\xa8\x02\n" +
+	"ownAddress\"\xc6\x02\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -4525,7 +4557,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\ftime_left_ms\x18\x83\x01 \x01(\x11R\n" +
 	"timeLeftMs\x12 \n" +
 	"\vbelieves_ms\x18\x84\x01 \x01(\rR\n" +
-	"believesMs\"\xba\x03\n" +
+	"believesMs\x12\x1c\n" +
+	"\n" +
+	"sent_at_us\x18< \x01(\x04R\bsentAtUs\"\xde\x03\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
 	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12\x19\n" +
@@ -4542,7 +4576,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x0fnext_renewal_us\x18\x05 \x01(\rR\rnextRenewalUs\x12\x12\n" +
 	"\x04echo\x18\x18 \x01(\fR\x04echo\x12&\n" +
 	"\ftime_left_ms\x18\x82\x01 \x01(\x11H\x00R\n" +
-	"timeLeftMs\x88\x01\x01B\x0f\n" +
+	"timeLeftMs\x88\x01\x01\x12\"\n" +
+	"\rtakes_sent_at\x18< \x01(\bR\vtakesSentAtB\x0f\n" +
 	"\r_time_left_ms\"\xa2\x01\n" +
 	"\fConfirmation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +

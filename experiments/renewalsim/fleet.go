@@ -181,7 +181,6 @@ func (f *Fleet) attach(s *Site, cell *Cell) {
 		cell.position++
 		session := &lease.Session{
 			ID: lease.SessionID(c.session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
-			ListedSince: cell.position,
 		}
 		cell.order = append(cell.order, session)
 		cell.byID[session.ID] = session

@@ -53,7 +53,7 @@ func (s relayed) ToNode(site string, message *wire.RenewalMessage) {
 func (c *Cell) relayedSessions(visit func(relays.Session) bool) {
 	c.Sessions(func(s lease.Session) bool {
 		return visit(relays.Session{
-			ID: s.ID, TTL: s.TTL, Attachment: s.Attachment, Round: s.Round, Newest: s.Newest, Barrier: s.Barrier, ListedSince: s.ListedSince,
+			ID: s.ID, TTL: s.TTL, Attachment: s.Attachment, Round: s.Round, Newest: s.Newest, Barrier: s.Barrier, ListedSince: s.Attachment,
 		})
 	})
 }

@@ -112,7 +112,7 @@ func (s *Site) renew(c *controller) {
 		}
 		s.step(func() {
 			if f.Permits {
-				s.holder.Renew(f.Now, c.session, c.sequence, permit.Blockage{})
+				s.holder.Renew(f.Now, c.session, c.sequence, permit.Blockage{SentAt: f.Now + 1})
 			} else {
 				s.node.Renew(f.Now, c.session, c.sequence, relays.WayWell)
 			}

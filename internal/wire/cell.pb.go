@@ -519,7 +519,7 @@ type Operation struct {
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
 	Renewal uint64 `protobuf:"varint,17,opt,name=renewal,proto3" json:"renewal,omitempty"`
-	// For an attach or acquire: random, and new each time that the session is opened on a node.
+	// For an attach, acquire or closing detach: random, and new each time that the session is opened on a node.
 	Opening       uint64 `protobuf:"fixed64,18,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1670,7 +1670,10 @@ type Detach struct {
 	Successor uint64 `protobuf:"fixed64,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	Delivered uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The session's process has ended, so this is a failover.
-	Crashed       bool `protobuf:"varint,5,opt,name=crashed,proto3" json:"crashed,omitempty"`
+	Crashed bool `protobuf:"varint,5,opt,name=crashed,proto3" json:"crashed,omitempty"`
+	// The highest SavedSession.openings that the session knew of while it was open. If another opening has used the
+	// attachment since, that may be a later session with the same token: nothing ends, and the code is CANCELLED.
+	Openings      *uint64 `protobuf:"varint,60,opt,name=openings,proto3,oneof" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1738,6 +1741,13 @@ func (x *Detach) GetCrashed() bool {
 		return x.Crashed
 	}
 	return false
+}
+
+func (x *Detach) GetOpenings() uint64 {
+	if x != nil && x.Openings != nil {
+		return *x.Openings
+	}
+	return 0
 }
 
 // Revoke recalls a lease, or with force ends it at once.
@@ -2312,8 +2322,10 @@ type Result struct {
 	// With those: the TTL under which the session attached, which a later opening may not share.
 	TtlMs uint32 `protobuf:"varint,20,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// For an attach or acquire: as in SavedSession.
-	Overreaching  bool     `protobuf:"varint,21,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
-	Touched       *Touched `protobuf:"bytes,60,opt,name=touched,proto3" json:"touched,omitempty"`
+	Overreaching bool     `protobuf:"varint,21,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
+	Touched      *Touched `protobuf:"bytes,60,opt,name=touched,proto3" json:"touched,omitempty"`
+	// For an attach or acquire: as in SavedSession.
+	Openings      uint64 `protobuf:"varint,61,opt,name=openings,proto3" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2514,6 +2526,13 @@ func (x *Result) GetTouched() *Touched {
 		return x.Touched
 	}
 	return nil
+}
+
+func (x *Result) GetOpenings() uint64 {
+	if x != nil {
+		return x.Openings
+	}
+	return 0
 }
 
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
@@ -5636,7 +5655,10 @@ type SavedSession struct {
 	// Leases outside its prefixes have been recalled since the last Attach.reclaim.
 	Overreaching bool `protobuf:"varint,34,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
 	// The log index of its last touch.
-	Touched       uint64 `protobuf:"varint,60,opt,name=touched,proto3" json:"touched,omitempty"`
+	Touched uint64 `protobuf:"varint,60,opt,name=touched,proto3" json:"touched,omitempty"`
+	// The Operation.opening that came last in the log, whichever was made last, and how often that has changed.
+	UsedBy        uint64 `protobuf:"fixed64,61,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
+	Openings      uint64 `protobuf:"varint,62,opt,name=openings,proto3" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5821,6 +5843,20 @@ func (x *SavedSession) GetOverreaching() bool {
 func (x *SavedSession) GetTouched() uint64 {
 	if x != nil {
 		return x.Touched
+	}
+	return 0
+}
+
+func (x *SavedSession) GetUsedBy() uint64 {
+	if x != nil {
+		return x.UsedBy
+	}
+	return 0
+}
+
+func (x *SavedSession) GetOpenings() uint64 {
+	if x != nil {
+		return x.Openings
 	}
 	return 0
 }
@@ -6845,7 +6881,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04read\x18\x05 \x01(\x04R\x04read\x12\x18\n" +
 	"\areclaim\x18\x06 \x01(\bR\areclaim\x12\x14\n" +
 	"\x05heard\x18\a \x01(\x04R\x05heardB\v\n" +
-	"\t_capacity\"\x97\x01\n" +
+	"\t_capacity\"\xc5\x01\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\x04R\n" +
@@ -6853,7 +6889,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aif_idle\x18\x02 \x01(\bR\x06ifIdle\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x18\n" +
-	"\acrashed\x18\x05 \x01(\bR\acrashed\"0\n" +
+	"\acrashed\x18\x05 \x01(\bR\acrashed\x12\x1f\n" +
+	"\bopenings\x18< \x01(\x04H\x00R\bopenings\x88\x01\x01B\v\n" +
+	"\t_openings\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\xa5\x02\n" +
@@ -6906,7 +6944,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aRESTORE\x10\x06\x12\a\n" +
 	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xf4\x05\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\x90\x06\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -6934,7 +6972,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
 	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\x12\"\n" +
 	"\foverreaching\x18\x15 \x01(\bR\foverreaching\x12/\n" +
-	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\"\xb4\x03\n" +
+	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\x12\x1a\n" +
+	"\bopenings\x18= \x01(\x04R\bopenings\"\xb4\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7303,7 +7342,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\x89\x06\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xbe\x06\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -7333,7 +7372,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\topened_at\x18  \x01(\x04R\bopenedAt\x12\x12\n" +
 	"\x04read\x18! \x01(\x04R\x04read\x12\"\n" +
 	"\foverreaching\x18\" \x01(\bR\foverreaching\x12\x18\n" +
-	"\atouched\x18< \x01(\x04R\atouched\x1aO\n" +
+	"\atouched\x18< \x01(\x04R\atouched\x12\x17\n" +
+	"\aused_by\x18= \x01(\x06R\x06usedBy\x12\x1a\n" +
+	"\bopenings\x18> \x01(\x04R\bopenings\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xac\x05\n" +
@@ -7617,6 +7658,7 @@ func file_wire_cell_proto_init() {
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[10].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[21].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_List)(nil),

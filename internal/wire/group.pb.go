@@ -283,6 +283,7 @@ type Envelope struct {
 	// With a vote, a pledge, a recovery election or a seat: the sender's Identity.runs. Alone: the run that supersedes the receiver.
 	Runs       []*Run      `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
 	Withdrawal *Withdrawal `protobuf:"bytes,60,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	Dates      *Dates      `protobuf:"bytes,61,opt,name=dates,proto3" json:"dates,omitempty"`
 	// Gives a follower a frame that is on its way to the leader. It asks for nothing, and gets no answer.
 	FrameCopy *Request `protobuf:"bytes,150,opt,name=frame_copy,json=frameCopy,proto3" json:"frame_copy,omitempty"`
 	// From a follower: the indexes of abridged entries whose copies have not come. From the leader: such entries in full.
@@ -437,6 +438,13 @@ func (x *Envelope) GetRuns() []*Run {
 func (x *Envelope) GetWithdrawal() *Withdrawal {
 	if x != nil {
 		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *Envelope) GetDates() *Dates {
+	if x != nil {
+		return x.Dates
 	}
 	return nil
 }
@@ -3611,7 +3619,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xb8\a\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xe3\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -3631,7 +3639,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04runs\x18\\ \x03(\v2\x11.kestrel.wire.RunR\x04runs\x128\n" +
 	"\n" +
 	"withdrawal\x18< \x01(\v2\x18.kestrel.wire.WithdrawalR\n" +
-	"withdrawal\x125\n" +
+	"withdrawal\x12)\n" +
+	"\x05dates\x18= \x01(\v2\x13.kestrel.wire.DatesR\x05dates\x125\n" +
 	"\n" +
 	"frame_copy\x18\x96\x01 \x01(\v2\x15.kestrel.wire.RequestR\tframeCopy\x12\x19\n" +
 	"\alacking\x18\x97\x01 \x03(\x04R\alacking\x120\n" +
@@ -4024,6 +4033,7 @@ var file_wire_group_proto_goTypes = []any{
 	(*LogRecord)(nil),          // 30: kestrel.wire.LogRecord
 	(*ReplicaStatus_Peer)(nil), // 31: kestrel.wire.ReplicaStatus.Peer
 	(*Withdrawal)(nil),         // 32: kestrel.wire.Withdrawal
+	(*Dates)(nil),              // 33: kestrel.wire.Dates
 }
 var file_wire_group_proto_depIdxs = []int32{
 	27, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
@@ -4038,43 +4048,44 @@ var file_wire_group_proto_depIdxs = []int32{
 	6,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
 	5,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
 	32, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
-	9,  // 12: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
-	28, // 13: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
-	27, // 14: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	11, // 15: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	19, // 16: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	2,  // 17: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	12, // 18: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	11, // 19: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	31, // 20: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	16, // 21: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 22: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	1,  // 23: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
-	16, // 24: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 25: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	14, // 26: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	25, // 27: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	15, // 28: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	3,  // 29: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 30: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	23, // 31: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	21, // 32: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	11, // 33: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	5,  // 34: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	22, // 35: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	5,  // 36: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	25, // 37: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	1,  // 38: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
-	11, // 39: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	28, // 40: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	29, // 41: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	24, // 42: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	28, // 43: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	33, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
+	9,  // 13: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
+	28, // 14: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
+	27, // 15: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	11, // 16: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	19, // 17: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	2,  // 18: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	12, // 19: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	11, // 20: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	31, // 21: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	16, // 22: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 23: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	1,  // 24: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
+	16, // 25: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 26: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	14, // 27: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	25, // 28: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	15, // 29: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	3,  // 30: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 31: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	23, // 32: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	21, // 33: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	11, // 34: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	5,  // 35: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	22, // 36: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	5,  // 37: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	25, // 38: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 39: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	11, // 40: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	28, // 41: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	29, // 42: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	24, // 43: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	28, // 44: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }

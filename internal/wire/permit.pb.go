@@ -96,7 +96,9 @@ type Touched struct {
 	Newest      []uint64 `protobuf:"varint,3,rep,packed,name=newest,proto3" json:"newest,omitempty"`
 	Barriers    []uint64 `protobuf:"varint,4,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
 	// The node adds for how long each session's operations have waited there with none done, since a touch can overtake them.
-	UnwrittenMs   []uint32 `protobuf:"varint,5,rep,packed,name=unwritten_ms,json=unwrittenMs,proto3" json:"unwritten_ms,omitempty"`
+	UnwrittenMs []uint32 `protobuf:"varint,5,rep,packed,name=unwritten_ms,json=unwrittenMs,proto3" json:"unwritten_ms,omitempty"`
+	// As in SavedSession. Cells of 0.6.0 give none.
+	Openings      []uint64 `protobuf:"varint,6,rep,packed,name=openings,proto3" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *Touched) GetUnwrittenMs() []uint32 {
 	return nil
 }
 
+func (x *Touched) GetOpenings() []uint64 {
+	if x != nil {
+		return x.Openings
+	}
+	return nil
+}
+
 // SponsorMessage is a datagram from a node to a sponsor, or the answer. Its lists run in parallel.
 type SponsorMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -192,8 +201,10 @@ type SponsorMessage struct {
 	Padding []byte `protobuf:"bytes,12,opt,name=padding,proto3" json:"padding,omitempty"`
 	// The renewals count as any others, but get no answer. Such a message has no number.
 	Unanswered bool `protobuf:"varint,140,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
-	// All the messages that a node sends at one moment have the same round. It starts at random, and rises by one.
-	Round         uint64 `protobuf:"fixed64,14,opt,name=round,proto3" json:"round,omitempty"`
+	// All the messages that a node sends at one moment have the same round. It starts at random, and rises by one. The answer repeats it.
+	Round uint64 `protobuf:"fixed64,14,opt,name=round,proto3" json:"round,omitempty"`
+	// In the answer: the sponsor's clock when the renewals came. Sponsors of 0.6.0 give neither this nor the round.
+	ClockUs       uint64 `protobuf:"varint,16,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +351,13 @@ func (x *SponsorMessage) GetRound() uint64 {
 	return 0
 }
 
+func (x *SponsorMessage) GetClockUs() uint64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
 // Withdrawal goes from a sponsor to a cell's voters. Its lists run in parallel.
 type Withdrawal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -438,6 +456,87 @@ func (x *Withdrawal) GetRetracted() bool {
 	return false
 }
 
+// Dates is what one voter tells another that has lately restarted. Its lists run in parallel.
+type Dates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The question, which has nothing else.
+	Wanted bool `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// The answer covers every permit up to this log index.
+	Applied  uint64   `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Sessions []uint64 `protobuf:"fixed64,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	// For how much longer they may be believed.
+	LeftMs []uint32 `protobuf:"varint,4,rep,packed,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	// For how long the cell has served while the session's next touch was due.
+	ServedMs      []uint32 `protobuf:"varint,5,rep,packed,name=served_ms,json=servedMs,proto3" json:"served_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dates) Reset() {
+	*x = Dates{}
+	mi := &file_wire_permit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dates) ProtoMessage() {}
+
+func (x *Dates) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_permit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dates.ProtoReflect.Descriptor instead.
+func (*Dates) Descriptor() ([]byte, []int) {
+	return file_wire_permit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Dates) GetWanted() bool {
+	if x != nil {
+		return x.Wanted
+	}
+	return false
+}
+
+func (x *Dates) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Dates) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Dates) GetLeftMs() []uint32 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return nil
+}
+
+func (x *Dates) GetServedMs() []uint32 {
+	if x != nil {
+		return x.ServedMs
+	}
+	return nil
+}
+
 // RenewalMessage is the payload of a datagram between a node and a sponsor.
 type RenewalMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +547,7 @@ type RenewalMessage struct {
 
 func (x *RenewalMessage) Reset() {
 	*x = RenewalMessage{}
-	mi := &file_wire_permit_proto_msgTypes[4]
+	mi := &file_wire_permit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +559,7 @@ func (x *RenewalMessage) String() string {
 func (*RenewalMessage) ProtoMessage() {}
 
 func (x *RenewalMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[4]
+	mi := &file_wire_permit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +572,7 @@ func (x *RenewalMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalMessage.ProtoReflect.Descriptor instead.
 func (*RenewalMessage) Descriptor() ([]byte, []int) {
-	return file_wire_permit_proto_rawDescGZIP(), []int{4}
+	return file_wire_permit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewalMessage) GetSponsor() *SponsorMessage {
@@ -496,14 +595,18 @@ type Confirmation struct {
 	// The sequence extends no lease until the stream has been read up to this position.
 	Barrier uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// Every attachment made at or before this log index has ended.
-	GoneAt        uint64 `protobuf:"varint,7,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
+	GoneAt uint64 `protobuf:"varint,7,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
+	// Rises whenever earlier sequences may be those of an earlier session with the same token.
+	Life uint64 `protobuf:"varint,8,opt,name=life,proto3" json:"life,omitempty"`
+	// As in SavedSession.
+	Openings      uint64 `protobuf:"varint,9,opt,name=openings,proto3" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_wire_permit_proto_msgTypes[5]
+	mi := &file_wire_permit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +618,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[5]
+	mi := &file_wire_permit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +631,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_wire_permit_proto_rawDescGZIP(), []int{5}
+	return file_wire_permit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Confirmation) GetSession() uint64 {
@@ -580,6 +683,20 @@ func (x *Confirmation) GetGoneAt() uint64 {
 	return 0
 }
 
+func (x *Confirmation) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Confirmation) GetOpenings() uint64 {
+	if x != nil {
+		return x.Openings
+	}
+	return 0
+}
+
 type Touch_Session struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -591,14 +708,16 @@ type Touch_Session struct {
 	After   uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
 	AfterMs uint32 `protobuf:"varint,5,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
 	// The node's links drop large packets.
-	Narrow        bool `protobuf:"varint,6,opt,name=narrow,proto3" json:"narrow,omitempty"`
+	Narrow bool `protobuf:"varint,6,opt,name=narrow,proto3" json:"narrow,omitempty"`
+	// The session's TTL at this node, which need not be the one that it attached with. It changes no state.
+	TtlMs         uint32 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Touch_Session) Reset() {
 	*x = Touch_Session{}
-	mi := &file_wire_permit_proto_msgTypes[6]
+	mi := &file_wire_permit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +729,7 @@ func (x *Touch_Session) String() string {
 func (*Touch_Session) ProtoMessage() {}
 
 func (x *Touch_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[6]
+	mi := &file_wire_permit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,28 +787,37 @@ func (x *Touch_Session) GetNarrow() bool {
 	return false
 }
 
+func (x *Touch_Session) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\x96\x02\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\xad\x02\n" +
 	"\x05Touch\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\x1a\xa3\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x1a\xba\x01\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +
 	"\bsupports\x18\x03 \x03(\x06R\bsupports\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x19\n" +
 	"\bafter_ms\x18\x05 \x01(\rR\aafterMs\x12\x16\n" +
-	"\x06narrow\x18\x06 \x01(\bR\x06narrow\"\x98\x01\n" +
+	"\x06narrow\x18\x06 \x01(\bR\x06narrow\x12\x15\n" +
+	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\"\xb4\x01\n" +
 	"\aTouched\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x03 \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\x12!\n" +
-	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\"\xb8\x03\n" +
+	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\x12\x1a\n" +
+	"\bopenings\x18\x06 \x03(\x04R\bopenings\"\xd3\x03\n" +
 	"\x0eSponsorMessage\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
@@ -711,7 +839,8 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
 	"unanswered\x18\x8c\x01 \x01(\bR\n" +
 	"unanswered\x12\x14\n" +
-	"\x05round\x18\x0e \x01(\x06R\x05round\"\xc8\x01\n" +
+	"\x05round\x18\x0e \x01(\x06R\x05round\x12\x19\n" +
+	"\bclock_us\x18\x10 \x01(\x04R\aclockUs\"\xc8\x01\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1a\n" +
@@ -720,9 +849,15 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\x06rounds\x18\x06 \x03(\x06R\x06rounds\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\bR\awarning\x12\x18\n" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12\x1d\n" +
-	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\"H\n" +
+	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\"\x8b\x01\n" +
+	"\x05Dates\x12\x16\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted\x12\x18\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1a\n" +
+	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x17\n" +
+	"\aleft_ms\x18\x04 \x03(\rR\x06leftMs\x12\x1b\n" +
+	"\tserved_ms\x18\x05 \x03(\rR\bservedMs\"H\n" +
 	"\x0eRenewalMessage\x126\n" +
-	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\"\xc3\x01\n" +
+	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\"\xf3\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -732,7 +867,9 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06newest\x18\x05 \x01(\x04R\x06newest\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12\x17\n" +
-	"\agone_at\x18\a \x01(\x04R\x06goneAtB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\agone_at\x18\a \x01(\x04R\x06goneAt\x12\x12\n" +
+	"\x04life\x18\b \x01(\x04R\x04life\x12\x1a\n" +
+	"\bopenings\x18\t \x01(\x04R\bopeningsB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_permit_proto_rawDescOnce sync.Once
@@ -746,18 +883,19 @@ func file_wire_permit_proto_rawDescGZIP() []byte {
 	return file_wire_permit_proto_rawDescData
 }
 
-var file_wire_permit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_permit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_permit_proto_goTypes = []any{
 	(*Touch)(nil),          // 0: kestrel.wire.Touch
 	(*Touched)(nil),        // 1: kestrel.wire.Touched
 	(*SponsorMessage)(nil), // 2: kestrel.wire.SponsorMessage
 	(*Withdrawal)(nil),     // 3: kestrel.wire.Withdrawal
-	(*RenewalMessage)(nil), // 4: kestrel.wire.RenewalMessage
-	(*Confirmation)(nil),   // 5: kestrel.wire.Confirmation
-	(*Touch_Session)(nil),  // 6: kestrel.wire.Touch.Session
+	(*Dates)(nil),          // 4: kestrel.wire.Dates
+	(*RenewalMessage)(nil), // 5: kestrel.wire.RenewalMessage
+	(*Confirmation)(nil),   // 6: kestrel.wire.Confirmation
+	(*Touch_Session)(nil),  // 7: kestrel.wire.Touch.Session
 }
 var file_wire_permit_proto_depIdxs = []int32{
-	6, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
+	7, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
 	2, // 1: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
@@ -777,7 +915,7 @@ func file_wire_permit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_permit_proto_rawDesc), len(file_wire_permit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -350,6 +350,7 @@ class Session:
 
     def _renew(self) -> None:
         sent: dict[int, float] = {}
+        dated = False
         while not self._closed.is_set():
             with suppress(Error), closing(self._transport.connect(self._ttl / 2)) as connection:
                 while not self._closed.is_set():
@@ -357,9 +358,17 @@ class Session:
                     sent[sequence] = now()
                     sent.pop(sequence - _REMEMBERED_RENEWALS, None)
                     request = {"session": self._token, "sequence": sequence}
+                    if dated:
+                        request["sent_at_us"] = int(sent[sequence] * 1e6)
                     if self._stall.check():
                         request["stalled"] = True
-                    answer = call_on(connection, "Ownership/Renew", request)
+                    try:
+                        answer = call_on(connection, "Ownership/Renew", request)
+                    except Invalid:
+                        # The node may have been rolled back to 0.6.0.
+                        dated = False
+                        raise
+                    dated = answer.get("takes_sent_at", False)
                     self._stall.renewed()
                     self._confirm(answer["confirmations"], sent)
                     age = now() - sent[sequence]

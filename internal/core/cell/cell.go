@@ -29,20 +29,23 @@ type Cell struct {
 
 // New starts a cell's replica from whatever its disk holds.
 func New(config replica.Config, now time.Duration) (*Cell, error) {
-	state := lease.New()
-	state.Cell = uint64(config.Group)
-	member, err := replica.New(config, state, now)
+	// The replica may apply entries as it starts, and the register must hear of them.
+	c := &Cell{now: now, permits: permits{register: permit.NewRegister(now), ending: map[lease.SessionID]time.Duration{}}}
+	c.state = lease.NewTimed(timer{c.register, c})
+	c.state.Cell = uint64(config.Group)
+	c.state.RegionOf = func(site string) string { return config.Geography.RegionOf(site) }
+	c.state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
+	c.state.Unheard = c.register.Unheard
+	member, err := replica.New(config, c.state, now)
 	if err != nil {
 		return nil, err
 	}
-	c := &Cell{Replica: member, state: state, now: now}
-	c.permits = permits{register: permit.NewRegister(now), ending: map[lease.SessionID]time.Duration{}}
+	c.Replica = member
+	// Beyond its founding entry, the log has touches that are about to be dated anew.
+	if member.LastIndex() > 1 {
+		c.register.Doubt()
+	}
 	member.ExpiryNear = c.expiryNear
-	state.RegionOf = func(site string) string { return c.Geography.RegionOf(site) }
-	state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
-	state.Touched = c.onTouch
-	state.Unheard = c.register.Unheard
-	state.Pack = c.register.Pack
 	return c, nil
 }
 
@@ -59,9 +62,12 @@ func (c *Cell) SetTime(now time.Duration) {
 
 // Receive takes a message from an authenticated site.
 func (c *Cell) Receive(from string, envelope *wire.Envelope) {
-	if envelope.Withdrawal != nil {
-		c.onWithdrawal(envelope.Withdrawal)
-	} else {
+	switch {
+	case envelope.Withdrawal != nil:
+		c.onWithdrawal(from, envelope.Withdrawal)
+	case envelope.Dates != nil:
+		c.onDates(from, envelope.Dates)
+	default:
 		c.Replica.Receive(from, envelope)
 	}
 }
@@ -85,6 +91,7 @@ func (c *Cell) advanceReplica() time.Duration {
 
 func (c *Cell) advance() time.Duration {
 	next := c.advanceReplica()
+	c.askForDates()
 	if !c.Seated() {
 		return next
 	}

@@ -131,4 +131,6 @@ const (
 	toldLabels
 	// The fences are raised after a recovery election that rested on an operator's word.
 	fencesFollowEras
+	// A close ends nothing that a later session with the same token has used.
+	closesNameTheirLife
 )

@@ -43,13 +43,15 @@ func (t memoryTable) scan(prefix string, visit func(string, []byte) error) error
 // testCell drives a state as its log would. It serves the home "h".
 type testCell struct {
 	*State
+	heard     testTimer
 	t         require.TestingT
 	memory    memoryTable
 	last, ids uint64
 }
 
 func emptyCell(t require.TestingT) *testCell {
-	c := &testCell{State: New(), t: t, memory: memoryTable{}}
+	c := &testCell{t: t, memory: memoryTable{}}
+	c.State = NewTimed(&c.heard)
 	require.NoError(t, c.Load(c.memory, c.memory.scan))
 	return c
 }
@@ -63,7 +65,8 @@ func newCell(t require.TestingT) *testCell {
 // restart saves the state and loads it into a new one.
 func (c *testCell) restart() {
 	c.Save()
-	c.State = New()
+	c.heard = testTimer{}
+	c.State = NewTimed(&c.heard)
 	require.NoError(c.t, c.Load(c.memory, c.memory.scan))
 }
 

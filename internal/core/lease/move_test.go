@@ -39,9 +39,8 @@ func TestThawRestartsOnlyTheTimersOfSessionsThatLeft(t *testing.T) {
 
 	stayed, _ := c.Session(1)
 	require.Equal(t, 1, stayed.Held)
-	require.Zero(t, stayed.AdoptedAt)
-	left, _ := c.Session(2)
-	require.Equal(t, c.last, left.AdoptedAt)
+	require.Empty(t, c.heard.arrivals[1])
+	require.Equal(t, c.last, c.heard.arrivals[2][0].Index)
 }
 
 func TestAHomeThatArrivesAdoptsKnownSessionsAndNewOnes(t *testing.T) {
@@ -55,14 +54,12 @@ func TestAHomeThatArrivesAdoptsKnownSessionsAndNewOnes(t *testing.T) {
 	answer, _ := from.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
 	to.ok(moveStep(wire.MoveStep_INSTALL, 1, answer.Page))
 	for _, id := range []SessionID{1, 2} {
-		session, _ := to.Session(id)
-		require.Equal(t, to.last, session.AdoptedAt)
+		require.Equal(t, to.last, to.heard.arrivals[id][0].Index)
 	}
 
 	// A voter that learns of the move from a snapshot must restart the timers too.
 	to.restart()
-	session, _ := to.Session(1)
-	require.Equal(t, to.last, session.AdoptedAt)
+	require.Equal(t, to.last, to.heard.loadedAt)
 }
 
 func TestOnlyARepeatThatMayAnswerAnAcquireCarriesItsValue(t *testing.T) {

@@ -131,6 +131,7 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 	if result.Attachment != 0 {
 		if c := s.sessions[SessionID(operation.Session)]; c != nil && c.Attachment == result.Attachment {
 			result.Overreaching = c.Overreaching
+			result.Openings = c.Openings
 			if result.Withdrawn, result.Barrier = c.withdrawnGrants(), c.Barrier; result.Withdrawn != nil {
 				result.TtlMs = c.Controller.TtlMs
 			}

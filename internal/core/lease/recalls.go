@@ -226,6 +226,8 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 	c := s.sessions[SessionID(operation.Session)]
 	switch {
 	case c == nil || c.Attachment != detach.GetAttachment():
+	case !s.mayClose(c, operation.Opening, detach):
+		return failure(wire.Code_CANCELLED, "the session's token has been used since in another opening")
 	case detach.IfIdle && operation.Renewal < c.Renewal:
 		return superseded()
 	case detach.IfIdle && !s.idle(c, detach.Delivered):

@@ -188,7 +188,7 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	*s = State{
 		Cell: s.Cell, chronicle: &chronicle{},
-		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Touched: s.Touched, Pack: s.Pack, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: byKey(), owedLots: owedLots{}, contested: byKey(),
+		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: byKey(), owedLots: owedLots{}, contested: byKey(),
 		homes: map[string]*home{}, records: map[string]*record{}, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},
@@ -207,9 +207,8 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		err = scan(valuePrefix, s.loadSize)
 	}
 	s.index = s.saved.Index
-	// A snapshot may hide the arrival of a home, which would have restarted some timers.
-	for _, c := range s.attached {
-		c.adoptedAt, c.listedSince = s.index, s.index
+	if err == nil {
+		s.timer.Loaded(s.index, s.Sessions, s.parkedSessions())
 	}
 	return err
 }

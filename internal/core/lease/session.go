@@ -39,18 +39,12 @@ type session struct {
 	// notices is the stream's, oldest first, and noticeBytes their size.
 	notices     []*wire.SavedSession_Notice
 	noticeBytes int
-	// adoptedAt is the log index at which the session last gained leases from a moving home. It is not saved.
-	adoptedAt uint64
-	// arrivals and listedSince are as in Session. They are not saved either.
-	arrivals    []Arrival
-	listedSince uint64
 	check       check
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
 	return &session{
 		SavedSession: saved, id: id, name: fullName(saved.Controller), origin: saved.Controller.Origin(), topic: sessionTopic(id),
-		listedSince: saved.Attachment,
 		described: Session{
 			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
 			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
@@ -137,6 +131,7 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		return nil, &wire.Result{Code: wire.Code_TOO_OLD}
 	case fresh:
 		c = s.admit(id, controller, operation.Identity)
+		s.timer.Attached(s.describeSession(c))
 		if places := s.allPlaces(); places > limits.CellPlaces {
 			s.saved.Places = uint32(places)
 		}
@@ -146,6 +141,7 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		c.Renewal = operation.Renewal
 		s.recertify(c, controller.Prefixes)
 	}
+	s.noteUse(c, operation.Opening)
 	s.noteOpening(c, operation)
 	return c, &wire.Result{Attachment: c.Attachment, Fresh: fresh, Newest: c.Newest}
 }
@@ -294,21 +290,20 @@ type Session struct {
 	TTL  time.Duration
 	Site string
 	Pool string
-	// Attachment, Round and AdoptedAt are log indexes; Newest and Barrier are stream positions.
-	Attachment, Round, AdoptedAt, Newest, Barrier uint64
-	// Touched is the log index of its last touch.
+	// Attachment and Round are log indexes; Newest and Barrier are stream positions.
+	Attachment, Round, Newest, Barrier uint64
+	// Touched is the log index of its last touch, and AdoptedAt that of its attach or of the last home that brought it permits.
+	AdoptedAt  uint64
 	Touched    uint64
 	Held, Room int
-	// Arrivals has, oldest first, the homes that have brought it permits after the log index ListedSince.
-	Arrivals    []Arrival
-	ListedSince uint64
 }
 
 func (s *State) describeSession(c *session) Session {
 	d := c.described
-	d.Round, d.AdoptedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.Newest, c.Barrier
-	d.Held, d.Room, d.Arrivals, d.ListedSince = c.held, c.room(), c.arrivals, c.listedSince
+	d.Round, d.Newest, d.Barrier = s.round(c), c.Newest, c.Barrier
+	d.Held, d.Room = c.held, c.room()
 	d.Touched = c.Touched
+	d.AdoptedAt = c.Round
 	return d
 }
 

@@ -41,11 +41,8 @@ type State struct {
 	Unheard func(SessionID) time.Duration
 	// RegionOf, if set, places a site. It is local, and bears only on surveys.
 	RegionOf func(site string) string
-	// Touched, if set, hears of each touch of an attached session as it is applied. It is local.
-	Touched func(Session, *wire.Touch, *wire.Touch_Session)
-	// Pack, if set, describes a session's permits. It is local, and bears only on exports.
-	Pack func(session Session, attached bool) Permits
 
+	timer Timer
 	table replica.Table
 	saved *wire.SavedCell
 	// index is the log index being applied.
@@ -93,8 +90,11 @@ type State struct {
 	effort int
 }
 
-// New returns a state that is ready for Load.
-func New() *State { return &State{} }
+// New returns a state that is ready for Load, and whose sessions nobody times.
+func New() *State { return NewTimed(untimed{}) }
+
+// NewTimed returns a state that is ready for Load.
+func NewTimed(timer Timer) *State { return &State{timer: timer} }
 
 // Apply executes a wire.Command, and returns wire.Results if they are wanted.
 func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {

@@ -7,6 +7,7 @@ import "example.com/kestrel/internal/wire"
 func (s *State) touch(touch *wire.Touch) *wire.Result {
 	count := len(touch.Sessions)
 	answer := &wire.Touched{Index: s.index, Attachments: make([]uint64, count), Newest: make([]uint64, count), Barriers: make([]uint64, count)}
+	answer.Openings = make([]uint64, count)
 	for i, touched := range touch.Sessions {
 		c := s.sessions[SessionID(touched.Session)]
 		if c == nil {
@@ -21,11 +22,10 @@ func (s *State) touch(touch *wire.Touch) *wire.Result {
 		answer.Attachments[i] = c.Attachment
 		answer.Newest[i] = c.Newest
 		answer.Barriers[i] = c.Barrier
-		if s.Touched != nil {
-			described := s.describeSession(c)
-			described.Touched = s.index
-			s.Touched(described, touch, touched)
-		}
+		answer.Openings[i] = c.Openings
+		described := s.describeSession(c)
+		described.Touched = s.index
+		s.timer.Touched(described, touch, touched)
 	}
 	return &wire.Result{Touched: answer}
 }

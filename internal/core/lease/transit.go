@@ -66,19 +66,13 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 	return moved
 }
 
-// silentClaimants says of each owner and waiter in a frozen home how much of the longest permit it has spent.
-func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
-	if s.Pack == nil {
-		return nil
-	}
+// claimants lists the owners and waiters in a frozen home, each once.
+func (s *State) claimants(h *home) (ids []SessionID) {
 	seen := map[uint64]bool{0: true}
 	note := func(parked *wire.Claim) {
 		if id := parked.GetSession(); !seen[id] {
 			seen[id] = true
-			packed := s.Pack(s.Session(SessionID(id)))
-			silent = append(silent, &wire.SessionRound{
-				Session: id, SilentMs: uint32(packed.Spent.Milliseconds()), Supports: packed.Supports, BareMs: uint32(packed.Bare.Milliseconds() + 1),
-			})
+			ids = append(ids, SessionID(id))
 		}
 	}
 	s.ascend(h.Name+"/", "", func(r *record) bool {
@@ -88,17 +82,39 @@ func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 		}
 		return true
 	})
-	return silent
+	return ids
 }
 
-// maxArrivals is how many homes can take a session's silence along at once.
-const maxArrivals = 16
+func (s *State) parkedSessions() (ids []SessionID) {
+	for _, h := range s.homes {
+		if h.Phase == wire.HomeState_FROZEN {
+			ids = append(ids, s.claimants(h)...)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// silentClaimants says of each owner and waiter in a frozen home how much of the longest permit it has spent.
+func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
+	if s.timer == Timer(untimed{}) {
+		return nil
+	}
+	for _, id := range s.claimants(h) {
+		session, attached := s.Session(id)
+		session.ID = id
+		packed := s.timer.Pack(session, attached)
+		silent = append(silent, &wire.SessionRound{
+			Session: uint64(id), SilentMs: uint32(packed.Spent.Milliseconds()), Supports: packed.Supports, BareMs: uint32(packed.Bare.Milliseconds() + 1),
+		})
+	}
+	return silent
+}
 
 // Arrival is a home that has started a session's timer again.
 type Arrival struct {
 	Home  string
 	Index uint64
-	// Permits is zero until the home's last page has come.
 	Permits
 }
 
@@ -113,33 +129,17 @@ type Permits struct {
 
 // adopt starts a session's timer again for a home that arrives, which may be what has attached it.
 func (s *State) adopt(c *session, h *home, attached bool) {
-	if n := len(c.arrivals); n > 0 && c.arrivals[n-1].Home == h.Name && c.arrivals[n-1].Index == s.index {
-		return
-	}
-	s.unsaved.copiedIn = 0
-	if attached {
-		c.listedSince = 0
-	}
-	if len(c.arrivals) == maxArrivals {
-		c.listedSince, c.arrivals = c.arrivals[0].Index, c.arrivals[1:]
-	}
-	c.adoptedAt, c.arrivals = s.index, append(c.arrivals, Arrival{Home: h.Name, Index: s.index})
+	s.timer.Arrived(s.describeSession(c), h.Name, s.index, attached)
 }
 
-// spend keeps the arrival of a home from giving its silent sessions a new TTL.
+// spend keeps the arrival of a home from giving its silent sessions a new permit.
 func (s *State) spend(h *home, silent []*wire.SessionRound) {
 	for _, owner := range silent {
-		c := s.sessions[SessionID(owner.Session)]
-		if c == nil {
-			continue
-		}
-		if i := slices.IndexFunc(c.arrivals, func(a Arrival) bool { return a.Home == h.Name && a.Index == h.Horizon }); i >= 0 {
-			// Voters keep the list that they were given.
-			c.arrivals, s.unsaved.copiedIn = slices.Clone(c.arrivals), 0
-			c.arrivals[i].Spent = max(c.arrivals[i].Spent, time.Duration(owner.SilentMs)*time.Millisecond)
-			c.arrivals[i].Supports = slices.Clone(owner.Supports)
-			c.arrivals[i].Bare = time.Duration(owner.BareMs) * time.Millisecond
-		}
+		s.timer.Brought(SessionID(owner.Session), Arrival{Home: h.Name, Index: h.Horizon, Permits: Permits{
+			Spent:    time.Duration(owner.SilentMs) * time.Millisecond,
+			Supports: slices.Clone(owner.Supports),
+			Bare:     time.Duration(owner.BareMs) * time.Millisecond,
+		}})
 	}
 }
 

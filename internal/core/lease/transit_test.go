@@ -142,22 +142,17 @@ func TestAMoveCarriesTheSilenceOfOwners(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/heard"), acquire(2, "h/silent"), acquire(3, "h/long silent"), acquire(4, "h/known"))
 	most := 5 * time.Second
-	old.Pack = func(s Session, _ bool) Permits { return Permits{Spent: min(time.Duration(s.ID-1)*3*time.Second, most)} }
-	known := next.ok(standBy(4, 0))
+	old.heard.pack = func(s Session, _ bool) Permits { return Permits{Spent: min(time.Duration(s.ID-1)*3*time.Second, most)} }
+	next.ok(standBy(4, 0))
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.firstPage("h")))
 	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 5 * time.Second}, next.spent())
-	require.Equal(t, []uint64{0, known.Attachment}, []uint64{next.sessions[3].listedSince, next.sessions[4].listedSince})
+	require.Equal(t, []SessionID{1, 3, 2}, next.heard.byHomes)
 
 	t.Log("the page was long on its way, and its end is repeated")
 	most = 8 * time.Second
-	next.TakeChangedSessions()
-	before, _ := next.Session(4)
 	next.ok(moveStep(wire.MoveStep_INSTALL, 1, &wire.ExportPage{After: "h/z", Silent: old.firstPage("h").Silent}))
-	_, all := next.TakeChangedSessions()
-	require.True(t, all)
 	require.Equal(t, []time.Duration{0, 3 * time.Second, 6 * time.Second, 8 * time.Second}, next.spent())
-	require.Equal(t, 5*time.Second, before.Arrivals[0].Spent, "a voter's copy has changed")
 }
 
 // firstPage returns a home's first page.
@@ -169,7 +164,7 @@ func (c *testCell) firstPage(home string) *wire.ExportPage {
 // spent lists the silence that each session has brought with each home.
 func (c *testCell) spent() (spent []time.Duration) {
 	c.Sessions(func(session Session) bool {
-		for _, arrival := range session.Arrivals {
+		for _, arrival := range c.heard.arrivals[session.ID] {
 			spent = append(spent, arrival.Spent)
 		}
 		return true
@@ -180,40 +175,37 @@ func (c *testCell) spent() (spent []time.Duration) {
 func TestEachHomeThatArrivesCarriesItsOwnSilence(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	var want []time.Duration
-	var arrivedAt []uint64
-	for i := range maxArrivals + 1 {
+	for i := range 64 {
 		home, frozen := fmt.Sprint("h", i), time.Duration(i)*100*time.Millisecond
 		old.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home}}})
 		old.take(1, home+"/1")
 		freeze := moveStep(wire.MoveStep_FREEZE, 1, nil)
 		freeze.GetMove().Home = home
 		old.ok(freeze)
-		old.Pack = func(Session, bool) Permits { return Permits{Spent: frozen} }
+		old.heard.pack = func(Session, bool) Permits { return Permits{Spent: frozen} }
 		install := moveStep(wire.MoveStep_INSTALL, 1, old.firstPage(home))
 		install.GetMove().Home = home
 		next.ok(install)
-		want, arrivedAt = append(want, frozen), append(arrivedAt, next.last)
+		want = append(want, frozen)
 	}
-	require.Equal(t, want[1:], next.spent())
-	require.Equal(t, arrivedAt[0], next.sessions[1].listedSince, "a voter that has missed the first must know")
+	require.Equal(t, want, next.spent())
 }
 
 func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
 	c, thaw := chainCell(t), moveStep(wire.MoveStep_THAW, 1, nil)
-	c.Pack = func(_ Session, attached bool) Permits {
+	c.heard.pack = func(_ Session, attached bool) Permits {
 		return Permits{Spent: map[bool]time.Duration{false: 8 * time.Second}[attached]}
 	}
 	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	c.command(&wire.Command{Expire: c.expiry(1)})
 	c.ok(thaw)
-	owner, _ := c.Session(1)
-	require.Equal(t, 8*time.Second, owner.Arrivals[0].Spent)
+	require.Equal(t, 8*time.Second, c.heard.arrivals[1][0].Spent)
 }
 
 func TestAMoveCarriesTheSilenceOfWaitersToo(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/1"), acquire(2, "h/1"))
-	old.Pack = func(s Session, _ bool) Permits { return Permits{Spent: time.Duration(s.ID-1) * 5 * time.Second} }
+	old.heard.pack = func(s Session, _ bool) Permits { return Permits{Spent: time.Duration(s.ID-1) * 5 * time.Second} }
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.firstPage("h")))
 	require.Equal(t, []time.Duration{0, 5 * time.Second}, next.spent())

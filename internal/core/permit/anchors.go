@@ -9,6 +9,8 @@ import (
 type anchor struct {
 	index        uint64
 	sentAt, took time.Duration
+	// controller is as in its start.
+	controller time.Duration
 }
 
 // anchors has, best and oldest first, those that no later one betters.

@@ -7,6 +7,24 @@ import (
 	"example.com/kestrel/internal/core/lease"
 )
 
+// Copy brings the register up to date with all the cell's sessions, in the order of their IDs.
+func (r *Register) Copy(sessions func(visit func(lease.Session) bool)) {
+	for _, e := range r.entries {
+		e.dropped = true
+	}
+	r.order = r.order[:0]
+	for session := range sessions {
+		e := r.update(session)
+		e.dropped = false
+		r.order = append(r.order, e)
+	}
+	for id, e := range r.entries {
+		if e.dropped {
+			r.depart(id)
+		}
+	}
+}
+
 // CopyOne is Copy for one session, at a cost that does not grow with the rest.
 func (r *Register) CopyOne(id lease.SessionID, find func(lease.SessionID) (lease.Session, bool)) {
 	place, listed := slices.BinarySearchFunc(r.order, id, func(e *entry, id lease.SessionID) int { return cmp.Compare(e.id, id) })
@@ -20,7 +38,7 @@ func (r *Register) CopyOne(id lease.SessionID, find func(lease.SessionID) (lease
 		r.order = slices.Delete(r.order, place, place+1)
 	}
 	if !attached {
-		delete(r.entries, id)
+		r.depart(id)
 	}
 }
 

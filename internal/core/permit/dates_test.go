@@ -26,7 +26,7 @@ func TestATouchThatComesLateOrAgainBuysNoTime(t *testing.T) {
 		"one with a quick anchor": {touch: &wire.Touch{Holder: 1, Number: 6}, after: 2, at: later + 8*time.Second, sentBy: withDrift(later)},
 	} {
 		r := NewRegister(0)
-		session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1, Touched: 2}
+		session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 1, Touched: 2}
 		r.Touch(session, &wire.Touch{Holder: 1, Number: 5}, &wire.Touch_Session{LastsMs: 4000}, 0)
 		r.SetTime(c.at, true, true)
 		session.Touched++
@@ -54,7 +54,7 @@ func TestSponsorsTellOfASessionThatItsNodeHasAbandoned(t *testing.T) {
 func TestOnSlowDisksAnEarlyExpiryLetsTheNodeActOnItsLastAnswer(t *testing.T) {
 	const commitTime = 7 * time.Second
 	r := NewRegister(0)
-	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1}
+	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 1}
 	r.Copy(slices.Values([]lease.Session{session}))
 	r.Touch(session, &wire.Touch{Holder: 1, Number: 1}, &wire.Touch_Session{LastsMs: 10_000}, 0)
 	now := time.Duration(0)

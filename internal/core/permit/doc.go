@@ -21,7 +21,7 @@
 // Rule 1 alone gives a failover within 15 s, and needs only the record's cell. It is the one rule for every partial
 // failure: no write, no permit. Rule 2 only adds speed. So wherever it is in doubt it does nothing: a sponsor that
 // restarts withdraws nothing, a voter that has been out of touch ignores withdrawals, and a replica that starts
-// assumes a new permit that names none. A home that moves takes along its sessions' permits.
+// assumes a new permit that names none, until another voter gives it earlier dates. A home that moves takes along its sessions' permits.
 //
 // A session inherits nothing while two sponsors miss it, or its touches are late. It inherits last while its node's
 // links drop large packets. Its node lets its supports lapse if it is deaf, or if the controller's writes are blocked.
@@ -33,6 +33,10 @@
 // answered the same sending, the word of either will do for both. An expiry names the
 // session's last touch, and does nothing if the log has a later one. So any one voter's dates will do. Lost, repeated
 // and reordered messages can only delay a confirmation or an expiry. Clock rates may differ by 1%.
+//
+// A node's clock may stand still. So a renewal must lie within a permit by a second clock too: see clocks.go.
+// A replica knows up to which log index it has seen a session's permits, and takes any other for the longest: see belief.go.
+// A token may be used again, and no life of it is told of another's renewals: see lives.go.
 //
 // A permit may have been given before a lease was taken from the session. Whoever waits for the end of a belief
 // without an expiry must therefore wait for [Longest], and not for a TTL.

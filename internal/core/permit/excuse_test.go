@@ -28,7 +28,7 @@ func TestASwampedCellEndsASessionThatItsSponsorsMiss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var sessions []lease.Session
 			for id := range lease.SessionID(8) {
-				sessions = append(sessions, lease.Session{ID: id + 1, TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1})
+				sessions = append(sessions, lease.Session{ID: id + 1, TTL: limits.DefaultTTL, Attachment: 1})
 			}
 			r := NewRegister(0)
 			r.Copy(slices.Values(sessions))
@@ -63,7 +63,7 @@ func TestASwampedCellEndsASessionThatItsSponsorsMiss(t *testing.T) {
 func TestAStarvedCellStillEndsANewSessionWhoseFirstTouchIsLate(t *testing.T) {
 	r := NewRegister(0)
 	r.Starved = true
-	r.Copy(slices.Values([]lease.Session{{ID: 1, TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1}}))
+	r.Copy(slices.Values([]lease.Session{{ID: 1, TTL: limits.DefaultTTL, Attachment: 1}}))
 	var verdicts []Verdict
 	for now := time.Duration(0); now < settleTime+touchGap; now += period {
 		r.SetTime(now, true, true)

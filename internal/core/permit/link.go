@@ -34,6 +34,11 @@ type link struct {
 	plannedAt time.Duration
 	// pause is how long to leave after a touch. It grows while they bring no permit.
 	pause time.Duration
+	// outdated says that its permits cover fewer renewals than the node's clock would have it.
+	outdated bool
+	anchors  anchors
+	// openings is as in a confirmation.
+	openings uint64
 
 	attachment, newest, barrier, goneAt uint64
 	confirmed                           renewal
@@ -48,6 +53,7 @@ type held struct {
 	// Its touch left at sentAt, behind any that had been waiting since an earlier time.
 	since, sentAt, ends time.Duration
 	state               touchState
+	start               start
 	// trial says that it is short because the node may be deaf.
 	trial bool
 }
@@ -71,6 +77,9 @@ func (p *held) supported() uint64 {
 	}
 	return middle(answered[0], answered[1], answered[2])
 }
+
+// falters reports whether there is a permit, and its supports cannot be relied on.
+func (p *held) falters() bool { return p != nil && p.panel != nil && p.panel.failing }
 
 // outdatedBy reports whether a permit lacks a support. It would end with the next withdrawal, while two sponsors still answer.
 // Only one stand-in's can wait for the next touch: a sponsor that has died withdraws nothing, and its cells have a failover to do.
@@ -131,7 +140,7 @@ func (l *link) earned() time.Duration {
 func (l *link) shown(now time.Duration) time.Duration {
 	ttl := l.session.ttl
 	switch {
-	case l.lossy() && l.arrivedAt != Never && len(l.cell.anchors) == 0:
+	case l.lossy() && l.arrivedAt != Never && len(l.anchors) == 0:
 		// The cell cannot date a first touch, which may be seconds on its way.
 		return now
 	case l.lossy() && min(l.arrivedAt, l.answeredAt) != Never:
@@ -169,6 +178,8 @@ func (l *link) wish(now time.Duration) (held, bool) {
 	case given == sponsorCount, given == sponsorCount-1 && impatient:
 		wish.panel = p
 		return wish, true
+	case latest.falters():
+		return trial, true
 	case latest != nil && latest.panel != nil:
 		wish.panel = latest.panel
 		wish.names = latest.names
@@ -225,6 +236,8 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 		return wish, 1
 	case !useful && latest.state == underWay:
 		return wish, 0
+	case useful && (l.outdated || wish.panel == nil && l.needsTouches(now, latest)):
+		return wish, 1
 	case useful && wish.panel == nil && latest.panel != nil:
 		// An owner's trial races the withdrawals and its own doubt. A standby has nothing to lose by either.
 		if l.holds {
@@ -244,6 +257,9 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 		// Short permits are renewed sooner.
 		return wish, 1
 	case useful && wish.panel != nil && latest.panel == nil && l.attachment != 0:
+		return wish, 1
+	case useful && l.holds && latest.falters():
+		// Its sponsors have been changed, and the former ones are about to withdraw.
 		return wish, 1
 	case useful && !recent && (latest.outdatedBy(wish) && l.holds || (narrow || s.narrow) != l.toldNarrow):
 		return wish, 1
@@ -275,7 +291,7 @@ func (l *link) answered(now time.Duration, asked *held, unwritten time.Duration,
 		l.workBy = max(l.workBy, now+permitTime-touchEvery)
 	}
 	l.answeredAt = now
-	l.cell.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt})
+	l.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt, asked.start.controller})
 }
 
 // outlives reports whether the cell would have ended the session by some time, unless it was down itself.
@@ -306,6 +322,7 @@ func (l *link) reattach(attachment uint64) {
 	l.answeredAt = Never
 	l.newest = 0
 	l.barrier = 0
+	l.openings = 0
 }
 
 // advance finds the newest renewal that a permit covers, and reports whether that is news. A touch that names supports
@@ -327,7 +344,7 @@ func (l *link) advance(now time.Duration) (news bool) {
 			if r.sequence <= l.confirmed.sequence {
 				break
 			}
-			if r.sequence <= supported && r.at+s.ttl <= p.ends {
+			if r.sequence <= supported && p.covers(r, s.ttl) {
 				l.confirmed = r
 				news = true
 			}
@@ -340,7 +357,10 @@ func (l *link) describe(into *wire.Confirmation) *wire.Confirmation {
 	assert(l.confirmed.sequence == 0 || l.attachment != 0, "only an attached session is confirmed")
 	*into = wire.Confirmation{
 		Session: l.session.id, Cell: uint64(l.cell.id), Attachment: l.attachment, Sequence: l.confirmed.sequence,
-		Newest: l.newest, Barrier: l.barrier, GoneAt: l.goneAt,
+		Newest: l.newest, Barrier: l.barrier, GoneAt: l.goneAt, Life: l.session.life.number, Openings: l.openings,
+	}
+	if into.Sequence <= l.session.life.earlier {
+		into.Sequence = 0
 	}
 	return into
 }

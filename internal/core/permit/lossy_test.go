@@ -141,7 +141,7 @@ func TestAnOwnerOnALossyWayWritesOrGoes(t *testing.T) {
 
 // A known issue. A node takes a write that its owner has given up for work, and a move made long after the time is up earns a trial.
 func TestOneOwnerInAThousandStillGoesLateInTheWorstWeather(t *testing.T) {
-	for seed, w := range map[uint64]weather{510: {loss: 0.6, large: true}, 749: {loss: 0.02, down: 2 * time.Second}} {
+	for seed, w := range map[uint64]weather{510: {loss: 0.6, large: true}, 298: {loss: 0.4, large: true}} {
 		longest, _ := endure(t, seed, w)
 		require.Greater(t, longest, 15*time.Second, "the known issue is gone, unless -seeds 1000 finds it again")
 		require.Less(t, longest, 18*time.Second)

@@ -88,30 +88,34 @@ func TestNoFaultsMakeTwoBelievers(t *testing.T) {
 func TestAHomeBringsWhatIsLeftOfItsPermits(t *testing.T) {
 	const second = time.Second
 	from, to := NewRegister(0), NewRegister(0)
-	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 5, ListedSince: 5}
+	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 5}
 	from.Touch(session, &wire.Touch{}, &wire.Touch_Session{LastsMs: 10_000}, 0)
 	from.SetTime(6*second, true, true)
-	arrived := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 9, AdoptedAt: 9, Arrivals: []lease.Arrival{{Home: "h", Index: 9}}}
+	arrived := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 9, AdoptedAt: 9}
+	to.SetTime(7*second, true, true)
+	to.Arrived(arrived, "h", 9, true)
 	endsAt := func(now time.Duration) time.Duration {
 		to.SetTime(now, true, true)
 		ends, _ := to.update(arrived).beliefEnds(nil)
 		return ends
 	}
 	require.Equal(t, 7*second+Longest, endsAt(7*second), "until it is told, the new cell assumes the most")
-	arrived.Arrivals[0].Permits = from.Pack(session, true)
+	to.Brought(1, lease.Arrival{Home: "h", Index: 9, Permits: from.Pack(session, true)})
 	require.Equal(t, second+withDrift(permitTime), endsAt(7*second), "it took the home a second to come")
 	require.Equal(t, second+withDrift(permitTime), endsAt(8*second))
-	arrived.Arrivals = append(arrived.Arrivals, lease.Arrival{Home: "other", Index: 9})
+	to.SetTime(9*second, true, true)
+	to.Arrived(arrived, "other", 9, false)
 	require.Equal(t, 9*second+Longest, endsAt(9*second), "one home's word is not another's")
 }
 
 func TestAHomeBringsItsSupports(t *testing.T) {
 	from, to := NewRegister(0), NewRegister(0)
-	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 5, ListedSince: 5}
+	session := lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 5}
 	from.Touch(session, &wire.Touch{Holder: 1, Number: 1}, &wire.Touch_Session{LastsMs: 3_000}, 0)
 	from.Touch(session, &wire.Touch{Holder: 2, Number: 2}, &wire.Touch_Session{LastsMs: 10_000, Supports: []uint64{1, 2, 3}}, 0)
-	arrivals := []lease.Arrival{{Home: "h", Index: 9, Permits: from.Pack(session, true)}}
-	arrived := to.update(lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 9, AdoptedAt: 9, Arrivals: arrivals})
+	to.Arrived(lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 9}, "h", 9, true)
+	to.Brought(1, lease.Arrival{Home: "h", Index: 9, Permits: from.Pack(session, true)})
+	arrived := to.entries[1]
 	ends, _ := arrived.beliefEnds(nil)
 	require.Equal(t, withDrift(permitTime), ends)
 	to.Hear(&wire.Withdrawal{Sessions: []uint64{1, 1}, Supports: []uint64{1, 3}, LeftUs: []uint32{0, 0}})
@@ -125,7 +129,7 @@ func TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate(t *testing.T) {
 		r, sessions := NewRegister(0), make([]lease.Session, 10)
 		r.Starved = starved
 		for i := range sessions {
-			sessions[i] = lease.Session{ID: lease.SessionID(i + 1), TTL: limits.DefaultTTL, Attachment: 1, ListedSince: 1}
+			sessions[i] = lease.Session{ID: lease.SessionID(i + 1), TTL: limits.DefaultTTL, Attachment: 1}
 		}
 		r.Copy(slices.Values(sessions))
 		for now := time.Duration(0); ; now += period {

@@ -1,7 +1,6 @@
 package permit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +20,11 @@ type Register struct {
 	entries         map[lease.SessionID]*entry
 	// order has them in the order of their IDs, as of the last Copy.
 	order []*entry
-	now   time.Duration
+	// departed has what may still be believed of attachments that have ended. A frozen home's leases outlast theirs.
+	departed map[lease.SessionID]*departure
+	// Until unsureUntil, another voter may know of earlier ends than this one.
+	unsureUntil time.Duration
+	now         time.Duration
 	// outOfTouchAt is when the replica last heard no majority.
 	outOfTouchAt time.Duration
 	// lateTouchAt is when a touch last came late. mostAreLate is as of the last judging.
@@ -44,9 +47,12 @@ type Register struct {
 }
 
 type entry struct {
-	id                    lease.SessionID
-	attachment, adoptedAt uint64
-	ttl, attachedAt       time.Duration
+	id lease.SessionID
+	// The entry accounts for all that the log has given the attachment up to the index through.
+	attachment, through uint64
+	// byHomes says that only homes have attached the session, and that no touch has given it time.
+	byHomes         bool
+	ttl, attachedAt time.Duration
 	// permits has the newest last.
 	permits  []saved
 	notices  []notice
@@ -72,15 +78,6 @@ type saved struct {
 	ends  time.Duration
 	// holder and number are those of its touch, or zero.
 	holder, number uint64
-}
-
-// brought is the permits of another cell, for the leases of a home that came at a log index.
-type brought struct {
-	home  string
-	index uint64
-	// All end by saved.ends, and by bareUntil once saved has lost its supports.
-	saved
-	bareUntil time.Duration
 }
 
 // notice is a sponsor's warning, which stands until a time, or its withdrawal, after which belief ends at that time.
@@ -122,7 +119,10 @@ const (
 
 // NewRegister returns an empty register.
 func NewRegister(now time.Duration) *Register {
-	return &Register{entries: map[lease.SessionID]*entry{}, now: now, servedAt: now, outOfTouchAt: longAgo, lateTouchAt: longAgo, lateAfter: 2 * touchGap}
+	return &Register{
+		entries: map[lease.SessionID]*entry{}, departed: map[lease.SessionID]*departure{}, unsureUntil: longAgo,
+		now: now, servedAt: now, outOfTouchAt: longAgo, lateTouchAt: longAgo, lateAfter: 2 * touchGap,
+	}
 }
 
 // SetTime comes before the calls of that time, which must have been read after their entries and messages came.
@@ -133,6 +133,9 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	step := max(min(now-r.now, period+gather), min((now-r.now)/2, touchGap))
 	if r.behind {
 		step /= behindShare
+	}
+	if now/touchGap != r.now/touchGap {
+		r.dropDepartures()
 	}
 	r.now = now
 	if !inTouch {
@@ -158,93 +161,6 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	r.service.note(now, r.served)
 }
 
-// Copy brings the register up to date with all the cell's sessions, in the order of their IDs.
-func (r *Register) Copy(sessions func(visit func(lease.Session) bool)) {
-	for _, e := range r.entries {
-		e.dropped = true
-	}
-	r.order = r.order[:0]
-	sessions(func(session lease.Session) bool {
-		r.order = append(r.order, r.update(session))
-		return true
-	})
-	for id, e := range r.entries {
-		if e.dropped {
-			delete(r.entries, id)
-		}
-	}
-}
-
-func (r *Register) update(session lease.Session) *entry {
-	e := r.entries[session.ID]
-	isNew := e == nil || e.attachment != session.Attachment
-	if isNew {
-		e = &entry{id: session.ID, attachment: session.Attachment, ttl: session.TTL, attachedAt: r.now, provenUntil: longAgo, heardAt: longAgo, servedWhenHeard: longAgo}
-		r.entries[session.ID] = e
-		// The answer to an attach is believed for a TTL. A home that attaches a session gives none.
-		first := saved{ends: r.now + session.TTL}
-		if session.ListedSince == 0 {
-			first.ends = r.now
-		}
-		e.add(first)
-		e.expect(r.now)
-	}
-	// A restart or a snapshot hides touches, and the arrivals of homes.
-	hidden := session.ListedSince > max(e.adoptedAt, e.attachment) || isNew && session.ListedSince > 0
-	if hidden && e.adoptedAt != session.AdoptedAt {
-		e.assumedUntil = r.now + Longest
-	}
-	e.welcome(r.now, session)
-	e.dropped = false
-	return e
-}
-
-// welcome keeps the permits that arriving homes have brought from their old cells.
-func (e *entry) welcome(now time.Duration, session lease.Session) {
-	e.brought = slices.DeleteFunc(e.brought, func(b brought) bool { return b.ends <= now && b.index < e.adoptedAt })
-	for _, arrival := range session.Arrivals {
-		i := slices.IndexFunc(e.brought, func(b brought) bool { return b.index == arrival.Index && b.home == arrival.Home })
-		if i < 0 && arrival.Index < e.adoptedAt {
-			continue
-		}
-		if i < 0 {
-			i = len(e.brought)
-			e.brought = append(e.brought, brought{arrival.Home, arrival.Index, saved{ends: Never}, Never})
-		}
-		b := &e.brought[i]
-		b.ends = min(b.ends, now+Longest-arrival.Spent)
-		if b.names == nil && len(arrival.Supports) == sponsorCount {
-			b.names = arrival.Supports
-			b.bareUntil = now + arrival.Bare
-		}
-	}
-	// A session that only homes have attached has had its chance in their old cells, and has what they allow it.
-	if session.ListedSince == 0 && session.Touched == 0 && len(e.brought) > 0 {
-		last := slices.MaxFunc(e.brought, func(a, b brought) int { return cmp.Compare(a.ends, b.ends) })
-		if dueAt := last.ends - limits.MostEmbargo - settleTime; dueAt != e.dueAt {
-			e.expect(dueAt)
-		}
-	}
-	e.adoptedAt = session.AdoptedAt
-}
-
-// Pack says what a home that leaves must take along of a session's permits.
-func (r *Register) Pack(session lease.Session, attached bool) (packed lease.Permits) {
-	if !attached {
-		return lease.Permits{Spent: Longest - limits.MostEmbargo}
-	}
-	e := r.update(session)
-	ends, withdrawn := e.beliefEnds(nil)
-	if !withdrawn {
-		ends = max(ends, r.now+settleTime-max(r.served-e.servedWhenDue, 0))
-	}
-	packed.Spent = min(max(r.now+Longest-ends, 0), Longest)
-	packed.Supports = e.newest().names
-	bareUntil, _ := e.beliefEnds(packed.Supports)
-	packed.Bare = max(bareUntil-r.now, 0)
-	return packed
-}
-
 // newest is the last permit that the session's node is known to have had.
 func (e *entry) newest() saved {
 	assert(len(e.permits) > 0, "a session has a permit, if only one that has run out")
@@ -265,26 +181,6 @@ func (e *entry) newestNamed() saved {
 	return e.newest()
 }
 
-// beliefEnds leaves out the permits that end when some supports are lost, if any are given. It also reports whether
-// the newest permit of any use has lost its own.
-func (e *entry) beliefEnds(without []uint64) (ends time.Duration, withdrawn bool) {
-	endOf := func(permit saved) time.Duration {
-		if without != nil && (saved{names: without}).covers(permit) {
-			return longAgo
-		}
-		return min(permit.ends, e.disbelievedAt(permit))
-	}
-	ends = e.assumedUntil
-	for _, b := range e.brought {
-		ends = max(ends, min(b.ends, b.bareUntil), endOf(b.saved))
-	}
-	for _, permit := range e.permits {
-		ends = max(ends, endOf(permit))
-	}
-	lostAt := e.lostAt(e.newestNamed())
-	return ends, lostAt != Never && (e.newest().names != nil || e.newest().ends <= lostAt)
-}
-
 func (e *entry) expect(dueAt time.Duration) {
 	e.dueAt = dueAt
 	e.servedWhenDue = Never
@@ -294,18 +190,20 @@ func (e *entry) expect(dueAt time.Duration) {
 // Touch takes one session's part of a touch as it is applied. The replica has had the entry since loggedAt.
 func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.Touch_Session, loggedAt time.Duration) {
 	assert(loggedAt <= r.now, "an entry is logged before it is applied")
-	e := r.update(session)
+	e := r.entry(session)
+	e.through = max(e.through, session.Touched)
 	sentBy := e.byNumber(touch, r.byAnchor(session.Touched, part, loggedAt))
 	permit := saved{ends: sentBy + withDrift(milliseconds(part.LastsMs)), holder: touch.Holder, number: touch.Number}
 	if len(part.Supports) == sponsorCount {
 		permit.names = slices.Clone(part.Supports)
-		e.replace(&permit, sentBy)
+		e.replace(&permit, sentBy+withDrift(max(e.ttl, milliseconds(part.TtlMs))))
 	}
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })
 	e.add(permit)
 	e.narrow = part.Narrow
 	if part.LastsMs > 0 {
 		e.answeredAt = r.now
+		e.byHomes = false
 	}
 	if loggedAt-max(e.touchedAt, e.attachedAt) > touchEvery+r.lateAfter {
 		r.lateTouchAt = r.now
@@ -328,11 +226,11 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 
 // replace lets a permit with supports stand for the earlier ones of its node, which has confirmed nothing without
 // those supports since it asked. So a permit without supports, given at 0 s and replaced at 1 s, delays no failover after 2.8 s.
-func (e *entry) replace(permit *saved, sentBy time.Duration) {
+func (e *entry) replace(permit *saved, believedUntil time.Duration) {
 	for i, old := range e.permits {
 		if old.holder == permit.holder && old.number < permit.number {
 			permit.ends = max(permit.ends, old.ends)
-			e.permits[i].ends = min(old.ends, sentBy+withDrift(e.ttl))
+			e.permits[i].ends = min(old.ends, believedUntil)
 		}
 	}
 }

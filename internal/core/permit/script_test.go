@@ -186,7 +186,7 @@ func (s *stage) start(ttl time.Duration) {
 	for _, name := range []string{"a", "b", "c", "a2", "b2", "c2"} {
 		s.restart(name)
 	}
-	s.session = lease.Session{ID: theSession, TTL: ttl, Attachment: 1, ListedSince: 1}
+	s.session = lease.Session{ID: theSession, TTL: ttl, Attachment: 1}
 	s.register = NewRegister(0)
 	s.register.Copy(slices.Values([]lease.Session{s.session}))
 	s.holder = NewHolder(s, s, s.random)
@@ -202,9 +202,8 @@ func (s *stage) restart(name string) {
 		return
 	}
 	s.index++
-	s.session.AdoptedAt, s.session.ListedSince = s.index, s.index
 	s.register = NewRegister(s.now)
-	s.register.Copy(slices.Values([]lease.Session{s.session}))
+	s.register.Loaded(s.index, slices.Values([]lease.Session{s.session}), nil)
 }
 
 // run takes steps of 10 ms, and checks at each that nobody believes in a session that has ended.
@@ -233,7 +232,7 @@ func (s *stage) run(length time.Duration) {
 
 func (s *stage) renew() {
 	s.sent = append(s.sent, s.now)
-	blocked := Blockage{Everywhere: s.controller == "blocked", Guest: s.controller == "visits"}
+	blocked := Blockage{Everywhere: s.controller == "blocked", Guest: s.controller == "visits", SentAt: time.Hour + s.now}
 	if s.workBy != 0 {
 		blocked.Left = cmp.Or(s.workBy-s.now, -1)
 	}

@@ -17,6 +17,9 @@ type session struct {
 	id     uint64
 	ttl    time.Duration
 	origin string
+	life   life
+	// All its renewals have been sent in rounds after afterRound.
+	afterRound uint64
 	// renewals has the recent ones, oldest first. due says that the newest has yet to be sent.
 	renewals []renewal
 	due      bool
@@ -44,7 +47,8 @@ type session struct {
 // renewal came to the node at a time, and so was sent no later.
 type renewal struct {
 	sequence uint64
-	at       time.Duration
+	// The reading is of the controller's clock as it left.
+	reading
 }
 
 // backing is what the sponsor at one post has said to one session.
@@ -52,7 +56,9 @@ type backing struct {
 	lane *lane
 	// It has answered sequence under the support number, and echoed in any way.
 	number, sequence, echoed uint64
-	used                     bool
+	// clock is the sponsor's, as of that sequence.
+	clock reading
+	used  bool
 }
 
 // panel is the three sponsors of some of a session's permits.
@@ -79,7 +85,7 @@ func (s *session) find(id group.ID) (int, bool) {
 
 func (s *session) newest() renewal {
 	if len(s.renewals) == 0 {
-		return renewal{at: longAgo}
+		return renewal{reading: reading{at: longAgo}}
 	}
 	return s.renewals[len(s.renewals)-1]
 }
@@ -121,7 +127,7 @@ func (s *session) remember(next renewal) {
 }
 
 // take notes an answer, and reports whether its support is new.
-func (b *backing) take(sequence, number uint64) bool {
+func (b *backing) take(sequence, number uint64, clock reading) bool {
 	if sequence < b.echoed {
 		return false
 	}
@@ -132,6 +138,7 @@ func (b *backing) take(sequence, number uint64) bool {
 	isNew := number != b.number
 	b.number = number
 	b.sequence = sequence
+	b.clock = clock
 	return isNew
 }
 

@@ -24,7 +24,6 @@ type cell struct {
 	// askedAt is when the first touch since the last answer left, or Never.
 	askedAt   time.Duration
 	touchedAt time.Duration
-	anchors   anchors
 	// No touch is due before restsUntil, unless it is the cell's turn or the node's links are narrow.
 	restsUntil time.Duration
 	// roused says that one of its links has changed since they were last looked at.
@@ -101,20 +100,20 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	lasts := (wish.ends - now + time.Millisecond - 1).Truncate(time.Millisecond)
 	assert(withDrift(lasts) <= Longest, "no permit outlasts what a starting replica assumes")
 	wish.sentAt = now
+	wish.start = l.session.start(now, wish.panel)
 	wish.since = l.cell.askedAt
 	wish.state = underWay
 	l.permits = append(l.permits, wish)
 	l.noteSole()
 	l.sentAt = now
+	l.outdated = false
 	if lasts > 0 {
 		l.workBy = max(l.workBy, wish.ends)
 	}
 	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow() || l.session.narrow}
 	l.toldNarrow = asked.Narrow
-	if best, found := l.cell.anchors.best(now); found {
-		asked.After = best.index
-		asked.AfterMs = uint32((now - best.sentAt + time.Millisecond).Milliseconds())
-	}
+	asked.TtlMs = uint32(l.session.ttl.Milliseconds())
+	l.date(wish, asked)
 	if wish.panel != nil {
 		asked.Supports = slices.Clone(wish.names[:])
 	} else {
@@ -172,6 +171,9 @@ func (h *Holder) grant(now time.Duration, r request, answer *wire.Touched, i int
 	l.answered(now, r.permit, unwritten, answer.Index)
 	l.newest = max(l.newest, answer.Newest[i])
 	l.barrier = max(l.barrier, answer.Barriers[i])
+	if i < len(answer.Openings) {
+		l.openings = max(l.openings, answer.Openings[i])
+	}
 	if l.attachment == 0 {
 		r.permit.state = unknown
 		// The same entry may yet attach it.

@@ -77,6 +77,9 @@ func (r *Replica) Term() uint64 { return r.identity.Term }
 // Seated reports whether the replica is a voter that has caught up.
 func (r *Replica) Seated() bool { return r.seated() }
 
+// Behind reports whether the replica lacks what its peers had applied a few seconds ago.
+func (r *Replica) Behind() bool { return r.detector.Behind() }
+
 // InTouch reports whether the replica is a working voter in touch with a majority, directly or
 // through a leader that has one.
 func (r *Replica) InTouch() bool {

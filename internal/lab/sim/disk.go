@@ -96,12 +96,30 @@ func (d *disk) Open() replica.Saved {
 	if d.identity.Commit > last {
 		w.fail(diskLoads, "the log of %v ends at %d, before its commit index %d", d.member, last, d.identity.Commit)
 	}
+	if committed := int(d.identity.Commit) - int(d.checkpoint().GetIndex()); w.longLogs && committed > 0 {
+		saved.Backlog, saved.Entries = &longLog{d, saved.Entries[:committed]}, saved.Entries[committed:]
+	}
 	if saved.Proven {
 		d.run = d.identity
 		d.setMark()
 	}
 	return saved
 }
+
+// longLog implements replica.Backlog.
+type longLog struct {
+	disk    *disk
+	entries []*raftpb.Entry
+}
+
+func (l *longLog) Next() ([]*raftpb.Entry, error) {
+	const most = 16
+	piece := l.entries[:min(most, len(l.entries))]
+	l.entries = l.entries[len(piece):]
+	return piece, nil
+}
+
+func (l *longLog) Save(write replica.StateWrite) { l.disk.prepareSave(write)() }
 
 func (d *disk) setMark() {
 	d.member.site.marks[d.member.cell] = mark{d.identity.Lineage, d.identity.Writes}
@@ -133,11 +151,15 @@ func (d *disk) Append(write replica.LogWrite, done func()) {
 
 // Save implements replica.Disk.
 func (d *disk) Save(write replica.StateWrite, done func()) {
+	d.push(&d.saves, done, d.prepareSave(write))
+}
+
+func (d *disk) prepareSave(write replica.StateWrite) (apply func()) {
 	if write.Checkpoint != nil {
 		write.Checkpoint = proto.CloneOf(write.Checkpoint)
 		d.member.ledger().noteMembership(write.Checkpoint.Membership)
 	}
-	d.push(&d.saves, done, func() {
+	return func() {
 		if write.Clear {
 			delete(d.generations, write.Generation)
 		}
@@ -156,7 +178,7 @@ func (d *disk) Save(write replica.StateWrite, done func()) {
 		if write.Live {
 			maps.DeleteFunc(d.log, func(index uint64, _ *raftpb.Entry) bool { return index <= write.Checkpoint.Index-write.KeptEntries })
 		}
-	})
+	}
 }
 
 func (d *disk) push(q *diskQueue, done, apply func()) {

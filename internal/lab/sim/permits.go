@@ -106,6 +106,10 @@ func (p *permits) armSponsor() {
 
 // renew takes a renewal from a controller with those links.
 func (p *permits) renew(c *controller, sequence uint64, links [cellCount]link) {
+	said := permit.Blockage{Everywhere: c.stalled}
+	if !p.w.clockless {
+		said.SentAt = c.sent[sequence-1][0]
+	}
 	p.with(func(now time.Duration) {
 		p.holder.Open(now, c.session, time.Duration(c.spec.TtlMs)*time.Millisecond, c.spec.Site)
 		for cell, k := range links {
@@ -118,6 +122,6 @@ func (p *permits) renew(c *controller, sequence uint64, links [cellCount]link) {
 				p.holder.Attached(c.session, cellID(cell), k.attachment)
 			}
 		}
-		p.holder.Renew(now, c.session, sequence, permit.Blockage{Everywhere: c.stalled})
+		p.holder.Renew(now, c.session, sequence, said)
 	})
 }

@@ -67,6 +67,17 @@ func (p *process) pause(period time.Duration) {
 	})
 }
 
+// freeze is a pause in which the clock stands still, as in a virtual machine.
+func (p *process) freeze(period time.Duration) {
+	before, life := p.clock(), p.life
+	p.w.after(period, func() {
+		if p.life == life {
+			p.offset -= p.clock() - before
+		}
+	})
+	p.pause(period)
+}
+
 func (p *process) resume() {
 	backlog, life := p.backlog, p.life
 	p.pausedUntil, p.backlog = 0, nil

@@ -62,6 +62,7 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 	w.shape, w.bug = w.drawShape(), planted
 	w.directories = seed%directoryEvery == 0 && planted == ""
 	w.backsUp = seed%5 == 3 && planted == ""
+	w.longLogs = seed%3 == 2 && planted == ""
 	if seed%speedEvery == 0 && planted == "" {
 		w.chooseSpeed()
 	}

@@ -75,10 +75,6 @@ func TestALongTTLPutsOffNoBench(t *testing.T) {
 			if victim != "" {
 				s.powerCut(s.byName[victim])
 			}
-			if victim == "B1" {
-				// A known issue: a reboot of the new leader starts the TTL again.
-				lost = s.now
-			}
 			s.await(lost+limits.MaximumTTL+2*time.Second-s.now, "the waiter's turn", func() bool { return waiter.holds(key) })
 		})
 	}

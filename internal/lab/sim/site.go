@@ -40,6 +40,8 @@ type site struct {
 	lateness time.Duration
 	// pagesBackUp has its connections for requests seem full.
 	pagesBackUp bool
+	// sponsorless loses all that it sends to sponsors, and as one.
+	sponsorless bool
 	// savesStall holds up the writes of the state alone.
 	savesStall bool
 	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.
@@ -218,6 +220,9 @@ func (s *site) ToVoter(to string, envelope *wire.Envelope) {
 
 // ToNode implements permit.Network.
 func (s *site) ToNode(to string, message *wire.RenewalMessage) {
+	if s.sponsorless {
+		return
+	}
 	s.w.tellMessage(s, to, message)
 	s.w.network.send(s, to, replica.PathDatagram, transport.KindRenewal, wire.Encode(message))
 }

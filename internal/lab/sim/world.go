@@ -35,6 +35,10 @@ type world struct {
 	quiet bool
 	// backsUp has appends and pushes wait for their links now and then.
 	backsUp bool
+	// longLogs has a replica apply its committed log before it has started, as it does with one that is too long to hold.
+	longLogs bool
+	// clockless has controllers say nothing of their clocks, as those of 0.6.0 do.
+	clockless bool
 	// era ends the faults of an earlier act, whose repairs must not disturb a later one.
 	era int
 	// delicate is called at moments when a fault would do most harm.

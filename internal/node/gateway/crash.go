@@ -26,10 +26,10 @@ func (s *session) watchForCrash(broken sleep.Signal) {
 	ctx, cancel := context.WithTimeout(s.server.leaving, time.Duration(s.controller.TtlMs)*time.Millisecond)
 	defer cancel()
 	for pause := firstLookPause; ; pause = min(2*pause, longestLookPause) {
-		name := s.presenceUnlessBack(broken)
+		name, opening := s.presenceUnlessBack(broken)
 		if name.Look() == presence.Absent {
 			// After an error the session expires.
-			_ = s.server.closeSession(context.Background(), s, true)
+			_ = s.server.closeSession(context.Background(), s, opening, true)
 			return
 		}
 		if name == nil || !sleep.For(ctx, pause) {
@@ -39,11 +39,11 @@ func (s *session) watchForCrash(broken sleep.Signal) {
 }
 
 // presenceUnlessBack is nil once the session has closed, or has a newer stream.
-func (s *session) presenceUnlessBack(broken sleep.Signal) presence.Name {
+func (s *session) presenceUnlessBack(broken sleep.Signal) (name presence.Name, opening uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || s.keepAlive != broken {
-		return nil
+		return nil, 0
 	}
-	return s.presence
+	return s.presence, s.opening.Load()
 }

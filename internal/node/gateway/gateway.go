@@ -46,6 +46,7 @@ const (
 // calls confirmed.
 type Renewals interface {
 	Open(session uint64, ttl time.Duration, origin string, confirmed func([]*wire.Confirmation))
+	Reopen(session uint64) (life uint64)
 	Follow(session uint64, cell group.ID, holds bool)
 	Attached(session uint64, cell group.ID, attachment uint64)
 	Behind(session uint64, cells []group.ID)

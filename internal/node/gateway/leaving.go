@@ -19,15 +19,18 @@ import (
 type holdings struct {
 	cursors map[group.ID]*kestrelv1.Cursor
 	moving  []string
+	// openings is as in each link.
+	openings map[group.ID]uint64
 }
 
 func (s *session) holdings() holdings {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := holdings{map[group.ID]*kestrelv1.Cursor{}, slices.Collect(maps.Keys(s.moves))}
+	h := holdings{map[group.ID]*kestrelv1.Cursor{}, slices.Collect(maps.Keys(s.moves)), map[group.ID]uint64{}}
 	for cell, l := range s.links {
 		if l.attached() {
 			h.cursors[cell] = s.cursor(cell, l.attachment, l.delivered)
+			h.openings[cell] = l.openings
 		}
 	}
 	return h
@@ -41,14 +44,15 @@ func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessi
 	if err != nil {
 		return nil, err
 	}
-	if err := g.closeSession(ctx, s, request.Crashed); err != nil {
+	if err := g.closeSession(ctx, s, s.opening.Load(), request.Crashed); err != nil {
 		return nil, failure.New(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
 	}
 	return &kestrelv1.CloseSessionResponse{}, nil
 }
 
 // closeSession ends a session in all its cells. One that has crashed has no successor, as if it had expired.
-func (g *Server) closeSession(ctx context.Context, s *session, crashed bool) (err error) {
+// Whatever a later opening may have taken up is left to expire.
+func (g *Server) closeSession(ctx context.Context, s *session, opening uint64, crashed bool) (err error) {
 	ctx, cancel := inflow.Bound(ctx)
 	defer cancel()
 	successorIn := func(cells []group.ID) (successor uint64) {
@@ -59,16 +63,25 @@ func (g *Server) closeSession(ctx context.Context, s *session, crashed bool) (er
 		return successor
 	}
 	successor := successorIn(s.holdings().cells())
+	if !s.closeOpening(opening) {
+		return errReplaced
+	}
 	held := s.holdings()
 	if crashed {
-		g.config.Renewals.Abandon(s.who.session)
+		g.drop(s, g.config.Renewals.Abandon)
+	} else {
+		g.forget(s)
 	}
-	g.forget(s)
 	g.changed.Notify()
 	for {
 		left, detachErr := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
 			op, at := s.who.operation(), held.cursors[cell]
-			op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: at.Attachment, Successor: successor, Delivered: at.Position, Crashed: crashed}}
+			detach := &wire.Detach{Attachment: at.Attachment, Successor: successor, Delivered: at.Position, Crashed: crashed}
+			if !s.singleUse.Load() {
+				op.Opening = opening
+				detach.Openings = new(held.openings[cell])
+			}
+			op.Kind = &wire.Operation_Detach{Detach: detach}
 			return op
 		})
 		var followErr error

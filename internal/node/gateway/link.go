@@ -12,6 +12,8 @@ type link struct {
 	cell group.ID
 	// attachment is the highest seen, and goneAt the log index up to which all have ended.
 	attachment, goneAt uint64
+	// openings is the most that the cell has counted for the attachment while the session was open.
+	openings uint64
 	// attaching counts the operations in flight that may make an attachment.
 	attaching int
 	// followed and holds are what the node's holder of permits has been told.
@@ -90,6 +92,7 @@ func (s *session) adopt(l *link, attachment uint64) {
 	}
 	s.end(l, l.attachment)
 	l.attachment, l.usedAt, l.abandoned = attachment, time.Now(), false
+	l.openings = 0
 	s.hurryUpkeep()
 	s.tell(l)
 	if l.attached() {
@@ -161,7 +164,9 @@ func (s *session) confirmed(confirmations []*wire.Confirmation) {
 			continue
 		}
 		s.expect(l, c.Newest)
-		if c.Sequence > l.sequence && c.Sequence >= l.withheld.sequence {
+		s.noteOpenings(l, c.Openings)
+		s.beginLife(c.Life)
+		if c.Life == s.life && c.Sequence > l.sequence && c.Sequence >= l.withheld.sequence {
 			l.withheld.sequence, l.withheld.barrier, l.heardAt = c.Sequence, max(c.Barrier, l.leastBarrier), now
 			s.passBarrier(l)
 		}

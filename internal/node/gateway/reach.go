@@ -16,6 +16,7 @@ import (
 func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Blockage) {
 	blocked.Guest = s.guest.Load()
 	blocked.Narrow = renewal.Narrow
+	blocked.SentAt = time.Duration(renewal.SentAtUs) * time.Microsecond
 	blocked.Left = time.Duration(renewal.TimeLeftMs) * time.Millisecond
 	blocked.Believes = time.Duration(renewal.BelievesMs) * time.Millisecond
 	switch named := len(renewal.BlockedCells); {

@@ -39,6 +39,8 @@ type session struct {
 	certifier certifier
 	// opening tells the last OpenSession here from all others.
 	opening atomic.Uint64
+	// singleUse is as in that request.
+	singleUse atomic.Bool
 	// guest is set while the session is only renewed here, and served by another node.
 	guest atomic.Bool
 	// unverified counts the links that are carried.
@@ -47,6 +49,8 @@ type session struct {
 	mu        sync.Mutex
 	closed    bool
 	renewedAt time.Time
+	// life is that of the confirmations which the client may see.
+	life uint64
 	// presence is that of the controller's process, if it shares this node's machine and is served here.
 	presence presence.Name
 	// dismissed says that the client has been told that the node is stopping.
@@ -127,6 +131,10 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 		s.presence = localPresence(request.Presence)
 	}
 	s.opening.Store(rand.Uint64() | 1)
+	s.singleUse.Store(request.SingleUse)
+	if !request.SingleUse && !request.Parting && !s.closed {
+		s.beginLife(s.server.config.Renewals.Reopen(s.who.session))
+	}
 	// Renewals from before the session left would date this opening too early.
 	s.renewal.Store(0)
 	s.answers = nil
@@ -152,6 +160,10 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 			l.offered, l.heardAt = s.capacity, s.renewedAt
 		}
 		if cursor.Attachment == l.attachment {
+			if len(request.MovingHomes) == 0 {
+				// Only a home on its way can have made an attachment that no opening has used.
+				l.openings = max(l.openings, 1)
+			}
 			l.delivered, l.claimed = cursor.Position, !cursor.Idle && !request.Guest
 			if l.attached() {
 				s.follow(l, l.claimed)
@@ -230,6 +242,7 @@ func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *w
 		if err == nil && !s.closed {
 			if s.adopt(l, result.Attachment); l.attached() && result.Attachment == l.attachment {
 				s.follow(l, holds)
+				s.noteOpenings(l, result.Openings)
 				s.cancelWithdrawn(l, result)
 				l.noteOverreach(result)
 				// Before its first renewal here, a session may be taken for one that has left.

@@ -250,7 +250,10 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 }
 
 // forget drops a session from this node. Its cells expire it unless another node renews it.
-func (g *Server) forget(s *session) {
+func (g *Server) forget(s *session) { g.drop(s, g.config.Renewals.Close) }
+
+// drop leaves a later session with the same token alone.
+func (g *Server) drop(s *session, stopRenewing func(session uint64)) {
 	s.close()
 	s.connections.end()
 	g.mu.Lock()
@@ -258,6 +261,6 @@ func (g *Server) forget(s *session) {
 	if g.sessions[s.who.session] == s {
 		delete(g.sessions, s.who.session)
 		g.seats.Give(s.who.name, 1)
-		g.config.Renewals.Close(s.who.session)
+		stopRenewing(s.who.session)
 	}
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,4 +88,49 @@ func TestACancelReachesItsAcquireThroughAnotherNode(t *testing.T) {
 	record, err := j.api.Get(c.ctx, &kestrelv1.GetRequest{Key: "east/a"})
 	require.NoError(t, err)
 	require.Empty(t, record.Record.Owner)
+}
+
+// renew returns the sequence that the node has confirmed.
+func (j job) renew(sequence uint64) (confirmed uint64) {
+	answer, err := j.api.Renew(j.ctx, &kestrelv1.RenewRequest{Session: j.token, Sequence: sequence})
+	require.NoError(j.t, err)
+	for _, confirmation := range answer.Confirmations {
+		confirmed = max(confirmed, confirmation.Sequence)
+	}
+	require.LessOrEqual(j.t, confirmed, sequence, "a renewal is confirmed that was never sent")
+	return confirmed
+}
+
+func (j job) holdFrom(sequence uint64) *kestrelv1.AcquireResponse {
+	answer, err := j.acquire(false)
+	require.NoError(j.t, err)
+	for beat := time.Tick(limits.RenewalPeriod); j.renew(sequence) == 0; <-beat {
+		sequence++
+	}
+	return answer
+}
+
+func TestATokenThatWasClosedElsewhereRenewsFromOne(t *testing.T) {
+	c := newCluster(t)
+	j := c.newJob("r0-s1", "the secret of this job").open()
+	held := j.holdFrom(5000)
+	away := c.newJob("r1-s1", j.token)
+	_, err := away.api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Session: j.token, Name: "job", Cursors: []*kestrelv1.Cursor{held.Cursor}})
+	require.NoError(t, err)
+	away.close()
+	j.open().holdFrom(1)
+}
+
+func TestALateCloseEndsNoLaterSessionOfItsToken(t *testing.T) {
+	c := newCluster(t)
+	first := c.newJob("r0-s1", "the secret of this job").open()
+	_, err := first.api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: first.token, Key: "east/b", RequestId: 2})
+	require.NoError(t, err)
+	second := c.newJob("r1-s1", first.token).open()
+	held := second.holdFrom(1)
+	_, err = first.api.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: first.token, Crashed: true})
+	requireFailure(t, kestrelv1.Failure_UNKNOWN, err)
+	_, err = second.api.Put(c.ctx, &kestrelv1.PutRequest{Key: "east/a", Fence: held.Grant.Fence})
+	require.NoError(t, err)
+	second.close()
 }

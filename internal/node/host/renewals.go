@@ -31,6 +31,12 @@ func (r *Renewals) Open(session uint64, ttl time.Duration, origin string, confir
 	})
 }
 
+// Reopen is [permit.Holder.Reopen].
+func (r *Renewals) Reopen(session uint64) (life uint64) {
+	r.holder.with(func(time.Duration) { life = r.holder.core.Reopen(session) })
+	return life
+}
+
 // Follow renews the session with a cell; holds says whether it has or awaits leases there.
 func (r *Renewals) Follow(session uint64, cell group.ID, holds bool) {
 	r.holder.with(func(time.Duration) { r.holder.core.Follow(session, cell, holds) })

@@ -1,0 +1,9 @@
+# A node that was frozen dates its touches too early
+
+- **Found by** an independent model-run test.
+- **Shows:** a node is frozen for 15 s, and its links are slower afterwards. The cell ended a new, healthy owner there, which believed for 0.24 s beside the heir.
+- **Cause:** a touch says how long after an earlier one it left, and the cell dates it by that. The node measured this on its own clock, across the freeze.
+- **Fix:** the distance is the greater of the node's and the controller's. So a touch is dated only by an earlier one of the same session, and only if its renewals carry a clock.
+- **Cost:** a session's first touch from a node counts from its arrival, and so do all those of a client that gives no clock. Where touches take seconds to arrive, such a client's failover is later by as much.
+- **Rejected:** having the answer say how the cell dated the touch. Each voter has dates of its own, and only one answers.
+- **Tests:** `TestAThawedNodeDatesNoTouchTooEarly`. Over 1,000 seeds of each of the eight worst weathers, three owners went past 15 s without a write, before and after. One of the three is another: seed 298 at 40% loss, for seed 749 on flapping links.
