@@ -11,7 +11,7 @@ Found by an independent model-run test, `cases/restore/copied-backup-repeats-fen
 With a new folder, a new identity and no ledger, nothing can know, and the restore went ahead. Now a backup leaves an empty ledger beside its file, so that a missing one is a lost one. Such a restore is refused until the operator adds `--new-ledger`.
 Older backups had no ledger before their first restore, and only get a warning.
 
-No rule does more. If every copy of the ledger is older than the last restore, the new cluster has the same inputs as the last one had, and must choose the same fences. Nine bits are too few for a date or a random number. The promises assume an unused generation.
+If every copy of the ledger is older than the last restore, [only the date can help](old-ledger-repeats-fences.md). The promises assume an unused generation.
 
 **Cost.** A cluster that was made for a restore and never used still spends one of the 511 generations. A restore writes a file into the identity's folder, if it may.
 
