@@ -118,6 +118,7 @@ func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease
 	wanted.create = proto.CloneOf(wanted.create)
 	w := waiter{session: s, ctx: ctx, deadline: time.Now().Add(s.client.timeout), terms: wanted}
 	for {
+		w.announce(key)
 		held, c, err := w.startClaim(key)
 		if c != nil {
 			held, err = w.finishClaim(c)
@@ -177,6 +178,8 @@ type waiter struct {
 	ctx      context.Context
 	deadline time.Time
 	terms
+	// nextID is that of its next request.
+	nextID uint64
 	// patient is set once the caller has had a place in the queue, which lifts the deadline.
 	patient bool
 	// uncertain is set once a request may have had an effect that its cancel does not take back. Last is
@@ -266,7 +269,7 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 func (w *waiter) send(key string) *claim {
 	s := w.session
 	c := &claim{
-		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, withholds: w.withheld,
+		session: s, key: key, id: w.nextID, waits: w.queue, whole: w.recall, withholds: w.withheld,
 		firm: w.queue || w.create != nil, outcome: make(chan error, 1), placed: make(chan struct{}), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = append(s.claims[key], c), s.leases[key]

@@ -59,6 +59,9 @@ type Controller struct {
 	// Pulse, if set, is called before each renewal, which waits for it. It must return when its context ends. A session
 	// that acts for another program waits here for a sign of that one's life, and so fares as if it were paused with it.
 	Pulse func(context.Context)
+	// Asking, if set, is called with an acquire's context before each of its requests, which waits for it. A session that
+	// acts for another program gives that the receipt, for [Client.Cancel] if this process dies. Each replaces the call's last.
+	Asking func(ctx context.Context, receipt string)
 }
 
 // Event is a change to one lease.

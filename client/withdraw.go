@@ -1,14 +1,21 @@
 package client
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
 // finishPeriod is how often a withdrawal looks whether the controller has finished.
 const finishPeriod = 5 * time.Millisecond
+
+// receiptForm has the session's token, the request's ID and date, and the key.
+const receiptForm = "%s %d %d %q"
 
 // acquireName is what the cancel of an acquire must say.
 type acquireName struct{ id, date uint64 }
@@ -71,4 +78,33 @@ func (c *claim) takeBack(lot []*Lease) (done bool) {
 		s.releaseLot(ended, returnTerms{})
 	}()
 	return true
+}
+
+// announce chooses the ID of the caller's next request, and gives the controller its receipt.
+func (w *waiter) announce(key string) {
+	w.nextID = newRequestID()
+	if s := w.session; s.controller.Asking != nil {
+		s.mu.Lock()
+		receipt := fmt.Sprintf(receiptForm, s.token, w.nextID, s.renewals.last+1, key)
+		s.unlock()
+		s.controller.Asking(w.ctx, receipt)
+	}
+}
+
+// Cancel undoes an acquire that another process with this identity has left unanswered, given the receipt from
+// [Controller.Asking]. The record then does not pass to that session's pool, or fail back. It tries for as long as ctx lasts.
+func (c *Client) Cancel(ctx context.Context, receipt string) error {
+	request := &kestrelv1.CancelRequest{}
+	if _, err := fmt.Sscanf(receipt, receiptForm, &request.Session, &request.RequestId, &request.Renewal, &request.Key); err != nil {
+		return failf(ErrInvalid, "that is no receipt of an acquire: %v", err)
+	}
+	for {
+		err := c.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+			_, err := api.Cancel(ctx, request)
+			return err
+		})
+		if !passing(err) && !errors.Is(err, ErrUnknown) || !sleep.For(ctx, retryPause) {
+			return err
+		}
+	}
 }

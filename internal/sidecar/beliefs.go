@@ -68,7 +68,7 @@ func (b *belief) undecided() bool { return b.leaving > 0 || b.bundle.handoffs > 
 
 func newBeliefs(out *outbox, opening *request) *beliefs {
 	return &beliefs{
-		out: out, clock: opening.reading(), valuesAhead: opening.ValuesAhead,
+		out: out, clock: opening.reading(), valuesAhead: opening.Revision > 0,
 		leases: map[leaseName]*belief{}, bundles: map[bundleName]*bundle{}, finishing: map[leaseName]func(){},
 	}
 }

@@ -121,7 +121,7 @@ func (c *connection) begin(r *request) error {
 		return step(s, r)
 	}
 	return c.start(r, func(ctx context.Context) (any, error) {
-		result, err := call(s, ctx, r)
+		result, err := call(s, context.WithValue(ctx, callKey{}, r.ID), r)
 		s.beliefs.noteAnswer(r.ID, result)
 		return result, err
 	})
@@ -191,10 +191,15 @@ func (c *connection) open(r *request) error {
 	// No event may overtake the answer.
 	s.beliefs.mu.Lock()
 	defer s.beliefs.mu.Unlock()
-	opened, err := c.Client.Open(ctx, client.Controller{
+	controller := client.Controller{
 		Name: r.Name, TTL: milliseconds(r.TTLMs), Pool: r.Pool, Capacity: r.Capacity, Failback: r.Failback, Declines: r.Declines,
 		Delegates: true, Notify: s.beliefs.notice, Pulse: s.pulse.await,
-	})
+	}
+	if r.Revision > 0 {
+		controller.Asking = c.giveReceipt
+	}
+	cancelled := c.cancelUnanswered(r.Unanswered)
+	opened, err := c.Client.Open(ctx, controller)
 	if err != nil {
 		return err
 	}
@@ -206,6 +211,9 @@ func (c *connection) open(r *request) error {
 	c.out.send(answerOf(r.ID, object{"site": opened.Site()}, nil))
 	c.calls.Go(func() { s.beliefs.keepDeadline(c.life, opened) })
 	c.calls.Go(func() { c.endWith(s.program) })
+	if len(r.Unanswered) > 0 {
+		c.calls.Go(func() { c.confirmCancels(cancelled) })
+	}
 	return nil
 }
 

@@ -52,7 +52,8 @@ type request struct {
 	Declines bool   `json:"declines"`
 	PID      int    `json:"pid"`
 
-	ValuesAhead bool `json:"values_ahead"`
+	Revision   int      `json:"revision"`
+	Unanswered []string `json:"unanswered"`
 
 	mutation
 	Mutations []struct {

@@ -13,6 +13,8 @@ type outbox struct {
 	changed sync.Cond
 	unsent  []byte
 	closed  bool
+	// added counts all the bytes so far, and written those that are in the socket.
+	added, written int64
 }
 
 func newOutbox() *outbox {
@@ -35,6 +37,7 @@ func (o *outbox) send(message any) {
 	if !o.closed {
 		o.unsent = append(o.unsent, line...)
 		o.unsent = append(o.unsent, '\n')
+		o.added += int64(len(line)) + 1
 		o.changed.Broadcast()
 	}
 }
@@ -44,6 +47,15 @@ func (o *outbox) awaitBelow(bytes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for len(o.unsent) >= bytes && !o.closed {
+		o.changed.Wait()
+	}
+}
+
+// flush waits until the messages so far are in the socket, or never will be.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for added := o.added; o.written < added && !o.closed; {
 		o.changed.Wait()
 	}
 }
@@ -66,9 +78,12 @@ func (o *outbox) writeTo(socket io.Writer) {
 	}
 }
 
+// take is called once all that it has returned is written.
 func (o *outbox) take() []byte {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.written = o.added - int64(len(o.unsent))
+	o.changed.Broadcast()
 	for len(o.unsent) == 0 && !o.closed {
 		o.changed.Wait()
 	}

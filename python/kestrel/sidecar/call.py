@@ -31,6 +31,8 @@ class Call:
         self.settle: Callable[[], object] = _nothing
         # These are its link's: the length of its line, and the link's age at which it is given up.
         self.size, self.due = 0, math.inf
+        # What the next sidecar needs to cancel it.
+        self.receipt = ""
         self._convert = convert
         self._outcomes: queue.SimpleQueue[object] = queue.SimpleQueue()
 

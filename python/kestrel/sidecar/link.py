@@ -3,6 +3,7 @@
 import math
 import queue
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -27,7 +28,9 @@ class Link:
     After a failure in reading or sending, a message may be missing. So any ends the link, with every belief.
     """
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, connection: Connection, receipts: deque[str]) -> None:
+        # Those of the acquires that earlier links have left unanswered, and that no sidecar has cancelled.
+        self._receipts = receipts
         self._connection = connection
         self._lock = threading.Lock()
         # A call that is here will be finished, and no other is sent.
@@ -112,12 +115,18 @@ class Link:
                 self._sender.join()
             self._connection.close()
             for call in self._calls.copy().values():
+                if call.receipt:
+                    self._receipts.append(call.receipt)
                 self._finish(call, {"error": "unknown", "message": "the connection to the sidecar has ended"})
 
     def _take(self, message: Message, on_event: Callable[[Message], None]) -> None:
         self._read += 1
         self._unanswered = 0
-        if "event" in message:
+        if message.get("event") == "asking":
+            self._calls[message["call"]].receipt = message["receipt"]
+        elif message.get("event") == "cancelled":
+            self._receipts.clear()
+        elif "event" in message:
             on_event(message)
         else:
             self._finish(self._calls[message["id"]], message)

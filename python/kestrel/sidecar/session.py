@@ -5,6 +5,7 @@ import os
 import threading
 import time
 from base64 import b64decode
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -21,6 +22,8 @@ from .link import PULSE_SECONDS, Link
 from .wire import Connection, Message, checked
 
 _REOPEN_SECONDS = 0.1
+# So many fit in one request, whatever their keys. Beyond that the oldest are dropped.
+_MAX_RECEIPTS = 3000
 
 
 class Session:
@@ -73,6 +76,7 @@ class Session:
         self._values: dict[tuple[str, int], bytes] = {}
         # The threads that run futures' callbacks.
         self._completing: list[threading.Thread] = []
+        self._receipts: deque[str] = deque(maxlen=_MAX_RECEIPTS)
         self._link = self._open()
         try:
             threads.start(self._beliefs.deliver)
@@ -267,12 +271,12 @@ class Session:
     def _open(self) -> Link:
         connection = Connection(self._socket)
         try:
-            request = {"call": "open", **self._terms} | (
-                {"values_ahead": True} if connection.revision else {}
-            )
+            request: Message = {"call": "open", **self._terms}
+            if connection.revision:
+                request |= {"revision": 1, "unanswered": list(self._receipts)}
             self.site = connection.ask(request, Refused)["result"]["site"]
             connection.wait_without_limit()
-            return Link(connection)
+            return Link(connection, self._receipts)
         except BaseException:
             connection.close()
             raise

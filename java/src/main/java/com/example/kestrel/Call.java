@@ -18,6 +18,8 @@ final class Call<T> {
     int bytes;
     /** The age of its link at which it is given up. */
     long dueMillis = Long.MAX_VALUE;
+    /** What the next sidecar needs to cancel it, if anything. */
+    String receipt;
 
     private final Function<JsonElement, T> convert;
     private final Beliefs beliefs;

@@ -28,6 +28,8 @@ final class Link {
     private static final long LONGEST_PULSE_MILLIS = 1_000;
 
     private final Connection connection;
+    /** Those of the acquires that links have left unanswered, and no sidecar has cancelled. It is the reader's. */
+    private final List<String> receipts;
     /** It is made while there is memory for it. */
     private final Threads.Body hangUp = this::hangUp;
 
@@ -47,7 +49,8 @@ final class Link {
     /** No call is due sooner. */
     private long firstDueMillis = Long.MAX_VALUE;
 
-    Link(Connection connection) {
+    Link(Connection connection, List<String> receipts) {
+        this.receipts = receipts;
         this.connection = connection;
     }
 
@@ -143,6 +146,9 @@ final class Link {
             onEnd.run();
             hangUp();
             for (Call<?> call : unfinished()) {
+                if (call.receipt != null) {
+                    receipts.add(call.receipt);
+                }
                 call.fail(new KestrelException(Reason.UNKNOWN, "the connection to the sidecar has ended"));
                 forget(call);
             }
@@ -152,7 +158,11 @@ final class Link {
     private void take(JsonObject message, Consumer<JsonObject> onEvent) {
         noteRead();
         if (message.has("event")) {
-            onEvent.accept(message);
+            switch (message.get("event").getAsString()) {
+                case "asking" -> find(message.get("call").getAsLong()).receipt = message.get("receipt").getAsString();
+                case "cancelled" -> receipts.clear();
+                default -> onEvent.accept(message);
+            }
             return;
         }
         Call<?> call = find(message.get("id").getAsLong());

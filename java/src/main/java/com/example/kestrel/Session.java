@@ -4,6 +4,7 @@ import com.example.kestrel.KestrelException.Reason;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
  */
 public final class Session implements AutoCloseable {
     private static final long REOPEN_MILLIS = 100;
+    /** So many fit in one request, whatever their keys. Beyond that the oldest are dropped. */
+    private static final int MAX_RECEIPTS = 3000;
 
     final Beliefs beliefs;
 
@@ -35,6 +38,7 @@ public final class Session implements AutoCloseable {
     private final Object changing = new Object();
     /** The values that have come ahead of their grants. Only the reading thread uses it. */
     private final Map<Lease.Name, byte[]> valuesAhead = new HashMap<>();
+    private final List<String> receipts = new ArrayList<>();
     private volatile Link link;
     /** The threads that run futures' dependent stages. */
     private volatile List<Thread> completing = List.of();
@@ -294,9 +298,11 @@ public final class Session implements AutoCloseable {
         var connection = new Connection(socket);
         try {
             Request terms = draining ? openingDrained : opening;
-            terms.with("values_ahead", connection.revised() ? Boolean.TRUE : null);
+            receipts.subList(0, Math.max(receipts.size() - MAX_RECEIPTS, 0)).clear();
+            terms.with("revision", connection.revised() ? (Object) 1 : null);
+            terms.with("unanswered", connection.revised() ? receipts : null);
             site = connection.ask(terms, Reason.REFUSED).getAsJsonObject("result").get("site").getAsString();
-            return new Link(connection);
+            return new Link(connection, receipts);
         } catch (Throwable e) {
             connection.close();
             throw e;
