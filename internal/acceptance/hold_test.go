@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -13,6 +14,7 @@ import (
 
 	system "github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
@@ -111,6 +113,25 @@ func pauseBoth(c crew) {
 	require.NoError(c, syscall.Kill(c.guard, syscall.SIGSTOP))
 }
 
+// freeze stops each thread of a process as a debugger does, and collects each once it has been killed.
+func freeze(u user, pid int) {
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	require.NoError(u, err)
+	for _, entry := range threads {
+		thread, _ := strconv.Atoi(entry.Name())
+		if unix.PtraceAttach(thread) != nil {
+			u.Skip("this system lets no process trace its descendants")
+		}
+		go func() {
+			for status := unix.WaitStatus(0); !status.Signaled(); {
+				if _, err := unix.Wait4(thread, &status, 0, nil); errors.Is(err, unix.ECHILD) {
+					return
+				}
+			}
+		}()
+	}
+}
+
 func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux lets a process adopt orphans")
@@ -154,6 +175,29 @@ func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 			heir.event("granted")
 			require.Zero(u, c.working(true))
 			c.signal(syscall.SIGCONT).exits(3)
+		},
+		// As a service manager stops a service.
+		"continued-by-a-stranger": func(u user) {
+			c := u.startCrew("echo acted >>FILE; exit")
+			heir := u.queue(1)
+			c.signal(syscall.SIGSTOP)
+			heir.event("granted")
+			for _, worker := range c.workers {
+				require.NoError(u, errors.Join(worker.Terminate(), worker.Resume()))
+			}
+			u.kestrel(1, "get", u.key).exits(0)
+			require.Zero(u, c.working(true))
+			c.signal(syscall.SIGCONT).exits(3)
+			require.Empty(u, u.words(c.farewells))
+		},
+		"guard-under-a-debugger": func(u user) {
+			c := u.startCrew("", "%s &")
+			heir := u.queue(1)
+			c.signal(syscall.SIGSTOP)
+			freeze(u, c.guard)
+			heir.event("granted")
+			require.Zero(u, c.working(false))
+			c.signal(syscall.SIGCONT)
 		},
 		"lost": func(u user) {
 			c := u.startCrew("")

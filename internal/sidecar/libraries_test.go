@@ -99,6 +99,7 @@ func (u user) installPython() {
 func (u user) installJava() {
 	outside, repository := u.TempDir(), u.TempDir()
 	u.Setenv("MAVEN_REPOSITORY", repository)
+	u.Setenv("KESTREL_SCENARIOS", u.path("internal/sidecar/testdata/failures.json"))
 	u.run(outside, "git", "clone", u.publish("java"), "clone")
 	maven := u.path("java/mvn-debian.sh")
 	u.run(outside, maven, "--file", "clone/java", "-Dmaven.compiler.failOnWarning", "-DfailIfNoTests", "install")

@@ -34,6 +34,7 @@ type grant struct {
 type message struct {
 	grant
 	Event, Error, Message string
+	Receipt               string
 	ID                    uint64
 	Item, Result          json.RawMessage
 	Leases                []grant

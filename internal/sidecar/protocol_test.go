@@ -42,6 +42,10 @@ func TestProtocol(t *testing.T) {
 		"inherit":        aBundleComesInOneEvent,
 		"cancel":         aCancelLeavesTheQueue,
 		"scan":           aScanExpiresWithItsReports,
+		"withdraw":       aWithdrawalGivesTheWholeBundleBack,
+		"withdraw-held":  aWithdrawalLeavesWhatWasHeldBefore,
+		"large-bundle":   aLargeBundlesValuesGoAhead,
+		"stop-in-work":   aStoppingSidecarWaitsForTheWork,
 		"bad-input":      badInputCostsNoLease,
 	} {
 		running.Go(func() {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -38,4 +39,20 @@ func TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence(t *testing.T) {
 	}
 	paused.Close()
 	tellHolder(writeSent, "home/key", 7, 42)
+}
+
+func TestAHolderTellsOnlyItsProgramWhereItsSessionIs(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has abstract sockets")
+	}
+	holder := Listen()
+	defer holder.Close()
+	holder.StandIn = func(addr string) string { return map[string]string{"own:7400": "neighbour:7400"}[addr] }
+	go holder.Forward("home/key", 7, nil)
+	_, setting, _ := strings.Cut(holder.Setting(), "=")
+	t.Setenv(holderVariable, setting)
+	require.Eventually(t, func() bool { return StandIn("own:7400") == "neighbour:7400" }, time.Minute, time.Millisecond)
+	require.Empty(t, StandIn("other:7400"))
+	t.Setenv(holderVariable, setting[:len(setting)-1])
+	require.Empty(t, StandIn("own:7400"))
 }

@@ -238,7 +238,7 @@ class Beliefs:
         return True
 
     def _run(self, work: Callable[[Lease], object], lease: Lease) -> None:
-        failed = True
+        failures: list[BaseException] = []
         try:
             with self._lock:
                 # The thread that has started this one may have failed before it could say so.
@@ -247,16 +247,21 @@ class Beliefs:
             # Work starts from the value that the earlier writes leave.
             futures.wait(lease._writes.copy())
             work(lease)
-            failed = False
-        except BaseException:
-            with suppress(BaseException):
-                # A write that fails as the lease ends is to be expected.
-                level = logging.ERROR if lease.held else logging.INFO
-                _log.log(level, "work failed on %s", lease, exc_info=True)
-        finally:
-            persist(lambda: self._end_work(lease, failed))
+        except BaseException as failure:
+            failures.append(failure)
+        failed = bool(failures)
+        while True:
+            try:
+                return persist(lambda: self._end_work(lease, failed, failures))
+            except MemoryError:
+                # Even that call needs memory.
+                continue
 
-    def _end_work(self, lease: Lease, failed: bool) -> None:
+    def _end_work(self, lease: Lease, failed: bool, unreported: list[BaseException]) -> None:
+        if unreported:
+            # A write that fails as the lease ends is to be expected.
+            level = logging.ERROR if lease.held else logging.INFO
+            _log.log(level, "work failed on %s", lease, exc_info=unreported.pop())
         if failed and lease._working is threading.current_thread():
             lease.sleep(_RERUN_SECONDS)
         with self._lock:

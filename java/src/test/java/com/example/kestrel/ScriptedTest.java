@@ -88,7 +88,7 @@ final class ScriptedTest {
         }
     }
 
-    private static Reason failureOf(Future<?> call) {
+    static Reason failureOf(Future<?> call) {
         return ((KestrelException) assertThrows(ExecutionException.class, call::get).getCause()).reason();
     }
 

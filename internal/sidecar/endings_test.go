@@ -1,0 +1,136 @@
+package sidecar_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/sidecar"
+	"example.com/kestrel/kestreltest"
+)
+
+func aWithdrawalGivesTheWholeBundleBack(s scene) {
+	back := make(chan *client.Lease, 8)
+	rival := s.rival(client.Controller{Capacity: 100, Notify: func(event client.Event) {
+		if event.Kind == client.Granted && event.Lease.Pushed() {
+			back <- event.Lease
+		}
+	}})
+	_, err := rival.CreateBundle(s.Context(), s.name, map[string][]byte{s.key: {1}, s.key + "2": {2}})
+	require.NoError(s, err)
+	p := s.program(10 * time.Second)
+	p.take("request", object{"key": s.key})
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
+	for _, recall := range []message{p.event("recalled"), p.event("recalled")} {
+		p.send("finished", recall.with(object{}))
+	}
+	p.event("released")
+	p.event("released")
+	require.Eventually(s, func() bool { return len(back) == 2 }, patience, 10*time.Millisecond)
+	require.Len(s, (<-back).Mates(), 2)
+}
+
+func aWithdrawalLeavesWhatWasHeldBefore(s scene) {
+	p := s.program(10 * time.Second)
+	leases := p.take("create", object{"bundle": s.name, "records": map[string][]byte{s.key: {1}, s.key + "2": {2}}})
+	for _, lease := range leases {
+		p.take("acquire", object{"key": lease.Key})
+		fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
+		answer, events := p.answer(p.send("put", lease.with(object{})))
+		require.Empty(s, answer.Error)
+		require.Empty(s, events)
+	}
+}
+
+func aLargeBundlesValuesGoAhead(s scene) {
+	rival, values := s.rival(client.Controller{}), map[string][]byte{}
+	for i := range 40 {
+		values[fmt.Sprint(s.key, i)] = bytes.Repeat([]byte{byte(i)}, 32<<10)
+	}
+	_, err := rival.CreateBundle(s.Context(), s.name, values)
+	require.NoError(s, err)
+	p := connect(s.T, s.socket).open(object{"name": s.name, "pool": s.name, "capacity": 100, "ttl_ms": 10_000, "revision": 1})
+	p.must("wait_standby", object{})
+	require.NoError(s, rival.Close(s.Context()))
+	for range values {
+		ahead := p.event("value")
+		require.Equal(s, values[ahead.Key], ahead.Value)
+	}
+	require.Len(s, p.event("granted").Leases, len(values))
+}
+
+func aStoppingSidecarWaitsForTheWork(s scene) {
+	p := s.program(3 * time.Second)
+	slow, quick := p.take("acquire", object{"key": s.key})[0], p.take("acquire", object{"key": s.key + "-quick"})[0]
+	require.NoError(s, s.rival(client.Controller{Capacity: 100}).WaitStandby(s.Context()))
+	lastDeadline := p.untilUs.Load()
+	go s.stop()
+	p.event("recalled")
+	p.event("recalled")
+	p.send("finished", quick.with(object{}))
+	require.Equal(s, quick.Key, p.event("released").Key)
+	// A session's own close gives up 5 s after the deadline.
+	require.Eventually(s, func() bool { return p.clockUs() > lastDeadline+7e6 }, patience, 10*time.Millisecond)
+	p.must("put", slow.with(object{"value": []byte("last words")}))
+	p.send("finished", slow.with(object{}))
+	p.event("released")
+}
+
+func TestTheNextSidecarCancelsWhatTheLastLeftUnanswered(t *testing.T) {
+	const key = "r0-s0/queued"
+	cluster := kestreltest.Start(t)
+	s := scene{T: t, Cluster: cluster, key: key}
+	lease, err := s.rival(client.Controller{}).TryAcquire(t.Context(), key)
+	require.NoError(t, err)
+	s.socket, _ = serve(t, cluster.Machine("r0-s0").Client)
+	first := connect(t, s.socket).open(object{"name": "waiter", "pool": "waiters", "ttl_ms": 10_000, "revision": 1})
+	first.send("acquire", object{"key": key, "wait": true})
+	receipt := first.event("asking").Receipt
+	require.Eventually(t, func() bool { return len(s.record().Queue) == 1 }, patience, 10*time.Millisecond)
+	require.NoError(t, lease.Release(t.Context()))
+	first.event("granted")
+
+	next := connect(t, s.socket).open(object{"name": "waiter", "revision": 1, "unanswered": []string{receipt, "no receipt"}})
+	next.event("cancelled")
+	require.Equal(t, []string{"", ""}, []string{s.record().Owner, s.record().Pool})
+}
+
+func TestASidecarKeepsItsOwnSocketAndNoOther(t *testing.T) {
+	path := socketPath(t)
+	answers := func() bool {
+		socket, err := net.Dial("unix", path)
+		if err != nil {
+			return false
+		}
+		defer socket.Close()
+		_, err = socket.Read(make([]byte, 1))
+		return err == nil
+	}
+	listener, err := sidecar.Listen(path, 0o600)
+	require.NoError(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		(&sidecar.Server{Log: slog.New(slog.DiscardHandler)}).Serve(ctx, listener)
+	}()
+	require.True(t, answers())
+	require.NoError(t, os.Remove(path))
+	require.Eventually(t, answers, patience, 10*time.Millisecond)
+
+	other, err := sidecar.Listen(path+"2", 0o600)
+	require.NoError(t, err)
+	defer other.Close()
+	require.NoError(t, os.Rename(path+"2", path))
+	stop()
+	<-stopped
+	require.FileExists(t, path)
+}
