@@ -278,8 +278,9 @@ type Envelope struct {
 	Unordered bool      `protobuf:"varint,14,opt,name=unordered,proto3" json:"unordered,omitempty"`
 	Probe     *LogProbe `protobuf:"bytes,40,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The run of a replica that sends it. Other senders have none.
-	Born    uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
-	Lineage uint64 `protobuf:"fixed64,91,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Born     uint64 `protobuf:"varint,90,opt,name=born,proto3" json:"born,omitempty"`
+	Lineage  uint64 `protobuf:"fixed64,91,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	SeatedIn uint64 `protobuf:"varint,200,opt,name=seated_in,json=seatedIn,proto3" json:"seated_in,omitempty"`
 	// With a vote, a pledge, a recovery election or a seat: the sender's Identity.runs. Alone: the run that supersedes the receiver.
 	Runs       []*Run      `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
 	Withdrawal *Withdrawal `protobuf:"bytes,60,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
@@ -428,6 +429,13 @@ func (x *Envelope) GetLineage() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetSeatedIn() uint64 {
+	if x != nil {
+		return x.SeatedIn
+	}
+	return 0
+}
+
 func (x *Envelope) GetRuns() []*Run {
 	if x != nil {
 		return x.Runs
@@ -474,9 +482,14 @@ func (x *Envelope) GetSupplied() []*Entry {
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the site's name, so that a group's runs fit in a datagram.
-	Site          uint64 `protobuf:"fixed64,1,opt,name=site,proto3" json:"site,omitempty"`
-	Born          uint64 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
-	Lineage       uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Site    uint64 `protobuf:"fixed64,1,opt,name=site,proto3" json:"site,omitempty"`
+	Born    uint64 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// In a name: if only recovery elections have offered the run a vote, the term of the last, and the site's latest run that is named for good.
+	OfferedIn uint64 `protobuf:"varint,4,opt,name=offered_in,json=offeredIn,proto3" json:"offered_in,omitempty"`
+	Over      *Run   `protobuf:"bytes,5,opt,name=over,proto3" json:"over,omitempty"`
+	// Of a sender: its Identity.seated_in.
+	SeatedIn      uint64 `protobuf:"varint,6,opt,name=seated_in,json=seatedIn,proto3" json:"seated_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +541,27 @@ func (x *Run) GetBorn() uint64 {
 func (x *Run) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Run) GetOfferedIn() uint64 {
+	if x != nil {
+		return x.OfferedIn
+	}
+	return 0
+}
+
+func (x *Run) GetOver() *Run {
+	if x != nil {
+		return x.Over
+	}
+	return nil
+}
+
+func (x *Run) GetSeatedIn() uint64 {
+	if x != nil {
+		return x.SeatedIn
 	}
 	return 0
 }
@@ -2696,7 +2730,9 @@ type Checkpoint struct {
 	// By how much the hold of some entry in the state outlasted the usual one.
 	HoldUs uint64 `protobuf:"varint,6,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	// A running hash of the entries applied, from the first of format 7 on. It is zero before that.
-	Digest        uint64 `protobuf:"fixed64,200,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,200,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The index of the first entry of its term's era, or zero if that is unknown or the first era.
+	EraBegan      uint64 `protobuf:"varint,201,opt,name=era_began,json=eraBegan,proto3" json:"era_began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2780,6 +2816,13 @@ func (x *Checkpoint) GetDigest() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetEraBegan() uint64 {
+	if x != nil {
+		return x.EraBegan
+	}
+	return 0
+}
+
 // Identity is what a replica must remember about itself.
 type Identity struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2814,8 +2857,10 @@ type Identity struct {
 	HeededProofs uint64 `protobuf:"varint,203,opt,name=heeded_proofs,json=heededProofs,proto3" json:"heeded_proofs,omitempty"`
 	// It lasts until the replica has a vote again.
 	Suspicion Suspicion `protobuf:"varint,204,opt,name=suspicion,proto3,enum=kestrel.wire.Suspicion" json:"suspicion,omitempty"`
-	// A hash that names the machine in which the replica last had a vote, or zero.
-	Machine       uint64 `protobuf:"fixed64,205,opt,name=machine,proto3" json:"machine,omitempty"`
+	// A hash that names the machine in which the replica last started, or zero.
+	Machine uint64 `protobuf:"fixed64,205,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The term of the recovery election that gave this run its seat, or zero.
+	SeatedIn      uint64 `protobuf:"varint,206,opt,name=seated_in,json=seatedIn,proto3" json:"seated_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2983,6 +3028,13 @@ func (x *Identity) GetMachine() uint64 {
 	return 0
 }
 
+func (x *Identity) GetSeatedIn() uint64 {
+	if x != nil {
+		return x.SeatedIn
+	}
+	return 0
+}
+
 // HighWater is the highest index that a site has been heard to apply.
 type HighWater struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2990,7 +3042,9 @@ type HighWater struct {
 	Site    uint64 `protobuf:"fixed64,1,opt,name=site,proto3" json:"site,omitempty"`
 	Applied uint64 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The run that applied it.
-	Lineage       uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// That entry's term, or zero if it is unknown.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3042,6 +3096,13 @@ func (x *HighWater) GetApplied() uint64 {
 func (x *HighWater) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return 0
+}
+
+func (x *HighWater) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -3619,7 +3680,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xe3\a\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\x81\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -3635,7 +3696,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tunordered\x18\x0e \x01(\bR\tunordered\x12,\n" +
 	"\x05probe\x18( \x01(\v2\x16.kestrel.wire.LogProbeR\x05probe\x12\x12\n" +
 	"\x04born\x18Z \x01(\x04R\x04born\x12\x18\n" +
-	"\alineage\x18[ \x01(\x06R\alineage\x12%\n" +
+	"\alineage\x18[ \x01(\x06R\alineage\x12\x1c\n" +
+	"\tseated_in\x18\xc8\x01 \x01(\x04R\bseatedIn\x12%\n" +
 	"\x04runs\x18\\ \x03(\v2\x11.kestrel.wire.RunR\x04runs\x128\n" +
 	"\n" +
 	"withdrawal\x18< \x01(\v2\x18.kestrel.wire.WithdrawalR\n" +
@@ -3644,11 +3706,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"frame_copy\x18\x96\x01 \x01(\v2\x15.kestrel.wire.RequestR\tframeCopy\x12\x19\n" +
 	"\alacking\x18\x97\x01 \x03(\x04R\alacking\x120\n" +
-	"\bsupplied\x18\x98\x01 \x03(\v2\x13.kestrel.wire.EntryR\bsupplied\"G\n" +
+	"\bsupplied\x18\x98\x01 \x03(\v2\x13.kestrel.wire.EntryR\bsupplied\"\xaa\x01\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineage\"i\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineage\x12\x1d\n" +
+	"\n" +
+	"offered_in\x18\x04 \x01(\x04R\tofferedIn\x12%\n" +
+	"\x04over\x18\x05 \x01(\v2\x11.kestrel.wire.RunR\x04over\x12\x1b\n" +
+	"\tseated_in\x18\x06 \x01(\x04R\bseatedIn\"i\n" +
 	"\bLogProbe\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x12R\x06sentAt\x12\x12\n" +
@@ -3891,7 +3957,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
 	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12%\n" +
-	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xd2\x01\n" +
+	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xf0\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3902,7 +3968,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x06R\x06origin\x12\x17\n" +
 	"\ahold_us\x18\x06 \x01(\x04R\x06holdUs\x12\x17\n" +
-	"\x06digest\x18\xc8\x01 \x01(\x06R\x06digest\"\xbf\x04\n" +
+	"\x06digest\x18\xc8\x01 \x01(\x06R\x06digest\x12\x1c\n" +
+	"\tera_began\x18\xc9\x01 \x01(\x04R\beraBegan\"\xdd\x04\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3926,11 +3993,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\fheeded_disks\x18\xca\x01 \x01(\x04R\vheededDisks\x12$\n" +
 	"\rheeded_proofs\x18\xcb\x01 \x01(\x04R\fheededProofs\x126\n" +
 	"\tsuspicion\x18\xcc\x01 \x01(\x0e2\x17.kestrel.wire.SuspicionR\tsuspicion\x12\x19\n" +
-	"\amachine\x18\xcd\x01 \x01(\x06R\amachine\"S\n" +
+	"\amachine\x18\xcd\x01 \x01(\x06R\amachine\x12\x1c\n" +
+	"\tseated_in\x18\xce\x01 \x01(\x04R\bseatedIn\"g\n" +
 	"\tHighWater\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineage\"\xeb\x01\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineage\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xeb\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -4051,41 +4120,42 @@ var file_wire_group_proto_depIdxs = []int32{
 	33, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
 	9,  // 13: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
 	28, // 14: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
-	27, // 15: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	11, // 16: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	19, // 17: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	2,  // 18: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	12, // 19: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	11, // 20: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	31, // 21: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	16, // 22: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 23: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	1,  // 24: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
-	16, // 25: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 26: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	14, // 27: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	25, // 28: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	15, // 29: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	3,  // 30: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 31: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	23, // 32: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	21, // 33: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	11, // 34: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	5,  // 35: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	22, // 36: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	5,  // 37: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	25, // 38: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	1,  // 39: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
-	11, // 40: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	28, // 41: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	29, // 42: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	24, // 43: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	28, // 44: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	5,  // 15: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
+	27, // 16: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	11, // 17: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	19, // 18: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	2,  // 19: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	12, // 20: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	11, // 21: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	31, // 22: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	16, // 23: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 24: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	1,  // 25: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
+	16, // 26: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 27: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	14, // 28: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	25, // 29: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	15, // 30: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	3,  // 31: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 32: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	23, // 33: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	21, // 34: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	11, // 35: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	5,  // 36: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	22, // 37: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	5,  // 38: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	25, // 39: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 40: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	11, // 41: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	28, // 42: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	29, // 43: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	24, // 44: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	28, // 45: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }

@@ -52,3 +52,4 @@ Simulated sites now have no date, or one from 1970 to a day before the last that
 
 A recovery election that names a run and then fails may leave the name with a few voters. If that machine dies, and the next is seated without those voters under a lower number,
 it loses its vote when they return, as if it had rebooted. That takes a date behind the dead machine's. Those voters cannot tell a lost election from one that was won without them.
+Release 0.7.0 [tells them apart by their terms](failed-election-unseats-successor.md).

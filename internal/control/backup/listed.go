@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -61,7 +62,7 @@ func (k *Keeper) listOlderCells(ctx context.Context) error {
 		return nil
 	}
 	found, silent := k.findReplicas(ctx)
-	silent = append(silent, k.unmappedSites()...)
+	silent = append(silent, unmappedSites(k.File, k.Maps.Atlas())...)
 	if len(silent) == 0 && k.Maps.Atlas().Complete() {
 		var cells []uint64
 		for _, id := range slices.Sorted(maps.Keys(found)) {
@@ -82,12 +83,11 @@ func (k *Keeper) listOlderCells(ctx context.Context) error {
 
 // unmappedSites lists those of the node's topology file that its maps neither have nor have retired. They may have joined
 // by a region's map that no running site has, and hold a whole cell. Their gossip brings that map once they run.
-func (k *Keeper) unmappedSites() (sites []string) {
-	if k.File == nil {
+func unmappedSites(file *topology.Topology, atlas directory.Atlas) (sites []string) {
+	if file == nil {
 		return nil
 	}
-	atlas := k.Maps.Atlas()
-	for site := range k.File.Sites() {
+	for site := range file.Sites() {
 		// The root, which has answered, knows every region.
 		if entry, _ := atlas.Site(site.Name); entry == nil && atlas.Region(site.Region) != nil && !atlas.SiteRetired(site.Name) {
 			sites = append(sites, site.Name)

@@ -114,7 +114,7 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	r.table.takenAt = r.now
 	checkpoint := &wire.Checkpoint{
 		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(r.format), Origin: r.appliedOrigin,
-		HoldUs: Microseconds(r.embargo.until - r.now - limits.MostEmbargo), Digest: r.forks.digest,
+		HoldUs: Microseconds(r.embargo.until - r.now - limits.MostEmbargo), Digest: r.forks.digest, EraBegan: r.forks.eraBegan,
 	}
 	keptAfter := min(r.logToKeep(), r.applied)
 	r.log.KeepAfter(keptAfter)

@@ -22,7 +22,9 @@ const recentDigests = 256
 // applied 120, B meets an append that has another term for its entry 100, or else applies entry 120 and finds another digest.
 type forks struct {
 	digest uint64
-	recent [recentDigests]landmark
+	// eraBegan is the index of the first entry applied in the present era, or zero. It shows a fork whose entries have left the log.
+	eraBegan uint64
+	recent   [recentDigests]landmark
 	// awaited is the first entry that a leader has named and that the replica has yet to apply, or zero. namedBy is the lineage of that leader's run.
 	awaited landmark
 	namedBy uint64
@@ -35,7 +37,7 @@ type forks struct {
 type landmark struct{ index, term, digest uint64 }
 
 func (f *forks) restart(checkpoint *wire.Checkpoint) {
-	*f = forks{digest: checkpoint.Digest, found: f.found}
+	*f = forks{digest: checkpoint.Digest, eraBegan: checkpoint.EraBegan, found: f.found}
 	f.note(checkpoint.Index)
 }
 
@@ -76,6 +78,9 @@ func (r *Replica) contradicts(other landmark) bool {
 	// Terms never fall along a log.
 	if other.index > r.applied {
 		return other.term < r.appliedTerm
+	}
+	if began := r.forks.eraBegan; began != 0 && other.index >= began && EraOf(other.term) < EraOf(r.appliedTerm) {
+		return true
 	}
 	if term, err := r.log.Term(other.index); other.term > r.appliedTerm || err == nil && term != other.term {
 		return true

@@ -124,3 +124,20 @@ func TestAVouchCountsOnlyInANewEraAndNeedsForceAgainstASuspicion(t *testing.T) {
 	require.EqualValues(t, 1, EraOf(b.appliedTerm))
 	require.Zero(t, b.Status().Suspicion)
 }
+
+func TestAForkShowsAfterItsEntriesHaveLeftTheLog(t *testing.T) {
+	l := newLoner(t)
+	l.checkpoint = &wire.Checkpoint{Index: 9000, Term: nextEra(5), EraBegan: 90, Membership: l.checkpoint.Membership}
+	require.NoError(t, l.core.load())
+	require.True(t, l.core.contradicts(landmark{index: 90, term: 5}))
+	require.False(t, l.core.contradicts(landmark{index: 89, term: 5}))
+}
+
+// An image of a leader that was cut off may end in more entries than have been committed since.
+func TestALongLogOfAnOldTermIsBehindItsHighWaterMark(t *testing.T) {
+	b := newTrio(t)["b"].core
+	a := b.peer("a")
+	require.False(t, b.behindHighWater(a))
+	a.Heartbeat.HighWater.Term++
+	require.True(t, b.behindHighWater(a))
+}

@@ -140,6 +140,12 @@ func (a *Archive) Fit(spare int64) {
 	a.trim(func() { a.limit = min(a.budget, a.used+spare) })
 }
 
+// Clear deletes all that the archive holds. It takes nothing more until the next call of Fit.
+func (a *Archive) Clear() {
+	a.load()
+	a.trim(func() { a.limit = 0 })
+}
+
 // trim makes a change under the lock, and then deletes what no longer fits.
 func (a *Archive) trim(change func()) {
 	var dropped []uint64

@@ -112,6 +112,8 @@ func (r *runner) keepFiles(suffix, why string) error {
 func keptPattern(id group.ID, suffix string) string { return id.String() + "-*" + suffix }
 
 func (r *runner) setAsideForked() error {
+	// The lost changes have revisions that the group will use again, and share their files with other groups'.
+	r.host.history.archive.Clear()
 	return r.keepFiles(forkedSuffix, "the group has lost writes that this replica had applied; it will catch up from its group instead")
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // Each replica saves the highest index that it has heard each peer apply, and tells the peer. A replica applies only what it
-// has synced, and never drops a committed entry. So a log that ends before its high-water mark is on a disk that has gone back.
+// has synced, and never drops a committed entry. So a log that ends before its high-water mark, by index or by term, is on a disk that has gone back.
 //
 // Say that D heard C apply entry 90, and C comes back with a log that ends at 70. Nobody may then vouch for C. With a log that ends
 // at 90 it may still lack entry 91, which it saved while D was away. So the marks expose disks, and prove none.
@@ -33,7 +33,7 @@ func (e *Evidence) RaiseHighWater(site string, run *wire.Run, said *wire.Heartbe
 	}
 	stale := func(mark *wire.HighWater) bool { return mark == old || e.hasLeft(mark.Site) }
 	e.identity.HighWaters = slices.DeleteFunc(slices.Clone(e.identity.HighWaters), stale)
-	e.identity.HighWaters = append(e.identity.HighWaters, &wire.HighWater{Site: siteHash(site), Lineage: run.GetLineage(), Applied: said.Applied})
+	e.identity.HighWaters = append(e.identity.HighWaters, &wire.HighWater{Site: siteHash(site), Lineage: run.GetLineage(), Applied: said.Applied, Term: said.AppliedTerm})
 	e.unsaved = true
 }
 

@@ -134,3 +134,25 @@ func TestOfTwoUnnumberedRunsTheOneLearnedFirstStands(t *testing.T) {
 		require.True(t, left.Superseded("b", left.Own()))
 	}
 }
+
+// One name stands for all that a replica has learned of a site, from its own elections or from a peer that has merged some.
+func TestOnlyAnOfferFromBeforeItsSeatSparesAnEarlierRun(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		small := rapid.Uint64Range(0, 4)
+		run := runOf("b", 1+small.Draw(t, "born"), 1)
+		run.SeatedIn = small.Draw(t, "seated in")
+		e, peer := started("a", new(Exposures)), started("c", new(Exposures))
+		void, allBefore := false, true
+		for range 1 + small.Draw(t, "names") {
+			name := Offer(runOf("b", 1+small.Draw(t, "born"), 1), small.Draw(t, "term"))
+			allBefore = allBefore && name.OfferedIn <= run.SeatedIn
+			void = void || name.Born > run.Born && (name.OfferedIn == 0 || name.OfferedIn > run.SeatedIn)
+			rapid.SampledFrom([]*Evidence{e, peer}).Draw(t, "hearer").Learn(name)
+		}
+		e.Learn(peer.Latest("b"))
+		require.False(t, e.Learn(peer.Latest("b")))
+		if void || allBefore {
+			require.Equal(t, void, e.Superseded("b", run))
+		}
+	})
+}

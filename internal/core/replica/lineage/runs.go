@@ -73,7 +73,7 @@ func IsOf(run *wire.Run, site string) bool { return run.Site == siteHash(site) }
 
 // Own is the replica's run.
 func (e *Evidence) Own() *wire.Run {
-	return &wire.Run{Site: siteHash(e.site), Born: e.identity.Born, Lineage: e.identity.Lineage}
+	return &wire.Run{Site: siteHash(e.site), Born: e.identity.Born, Lineage: e.identity.Lineage, SeatedIn: e.identity.SeatedIn}
 }
 
 // Latest is the latest run of a site that the replica knows to have been named, or nil.
@@ -91,7 +91,7 @@ func (e *Evidence) latest(site uint64) *wire.Run {
 // Superseded reports whether the replica knows the name of a later run of the site. Any is later than nil.
 func (e *Evidence) Superseded(site string, run *wire.Run) bool {
 	latest := e.Latest(site)
-	return unordered(run, latest) || compareRuns(run, latest) < 0
+	return unordered(run, latest) || compareRuns(run, latest) < 0 && !seatedSince(run, latest)
 }
 
 // unordered reports whether two runs both began before release 0.6.0, which numbered none. The one that a replica has learned first
@@ -106,22 +106,26 @@ func (e *Evidence) Begin(number uint64, unixMs int64) {
 	born := max(e.identity.Born, e.Latest(e.site).GetBorn()) + 1
 	e.identity.Born = max(born, uint64(max(unixMs, 0)))
 	e.identity.Lineage = number
+	e.identity.SeatedIn = 0
 	e.identity.HeededProofs = e.exposures(Exposures{}).Proofs
 }
 
-// Learn takes a run that is named, and reports whether it is later than any known of its site. The next write saves it.
+// Learn takes a run that is named, and reports whether that is news. The next write saves it.
 func (e *Evidence) Learn(run *wire.Run) bool {
 	latest := e.latest(run.GetSite())
-	later := compareRuns(run, latest) > 0
-	if unordered(run, latest) {
+	switch {
+	case !unordered(run, latest):
+		if covers(latest, run) {
+			return false
+		}
+	case IsOf(run, e.site) && latest.Lineage == e.identity.Lineage:
 		// A peer that has learned the other first ignores this replica until it has begun again.
-		later = IsOf(run, e.site) && latest.Lineage == e.identity.Lineage
-	}
-	if !later {
+		latest = nil
+	default:
 		return false
 	}
 	e.identity.Runs = slices.DeleteFunc(slices.Clone(e.identity.Runs), func(old *wire.Run) bool { return old.Site == run.Site })
-	e.identity.Runs = append(e.identity.Runs, &wire.Run{Site: run.Site, Born: run.Born, Lineage: run.Lineage})
+	e.identity.Runs = append(e.identity.Runs, merge(latest, run))
 	return true
 }
 
@@ -156,13 +160,14 @@ func SenderOf(from string, envelope *wire.Envelope) *wire.Run {
 	if envelope.Lineage == 0 {
 		return nil
 	}
-	return &wire.Run{Site: siteHash(from), Born: envelope.Born, Lineage: envelope.Lineage}
+	return &wire.Run{Site: siteHash(from), Born: envelope.Born, Lineage: envelope.Lineage, SeatedIn: envelope.SeatedIn}
 }
 
 // Sign says which run sends a message, and adds every name that it knows if the message helps to elect or seat anyone.
 func (e *Evidence) Sign(envelope *wire.Envelope) {
 	envelope.Born = e.identity.Born
 	envelope.Lineage = e.identity.Lineage
+	envelope.SeatedIn = e.identity.SeatedIn
 	if HasVote(envelope) || envelope.RecoveryElection != nil || envelope.Pledge != nil || envelope.Heartbeat.GetSeat() != 0 {
 		envelope.Runs = e.identity.Runs
 	}
