@@ -60,8 +60,8 @@ func startFollowing(ctx context.Context, c *connection, path string) error {
 		return usagef("%w", err)
 	}
 	defer changes.Close()
-	cursor := client.Cursor{}
-	for batch, err := range c.Feed(ctx, "", nil, client.FromNow()) {
+	cursor, homes := client.Cursor{}, 0
+	for batch, err := range c.Feed(ctx, "", nil, client.FromNow(), client.ForBackup()) {
 		if err != nil {
 			return err
 		}
@@ -69,7 +69,9 @@ func startFollowing(ctx context.Context, c *connection, path string) error {
 			return fmt.Errorf("%w: home %s cannot be read", client.ErrRefused, batch.Unreachable[0])
 		}
 		cursor.Advance(batch)
-		if caughtUp(batch) {
+		// On a link that is slower than the writes, the feed never catches up.
+		homes = max(homes, len(batch.Message().GetFromNowHomes()))
+		if caughtUp(batch) || homes > 0 && len(cursor) >= homes {
 			break
 		}
 	}

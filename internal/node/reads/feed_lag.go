@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -30,8 +31,8 @@ type lags struct {
 
 	mu    sync.Mutex
 	homes map[string]*lag
-	// catchingUp counts the homes that are in no cell's query.
-	catchingUp int
+	// byCell has the homes in each cell's query, and under zero those that catch up by themselves.
+	byCell map[group.ID]map[string]*lag
 }
 
 type lag struct {
@@ -52,19 +53,21 @@ type head struct {
 	at       time.Time
 }
 
-func newLags() *lags { return &lags{caughtUp: sleep.NewSignal(), homes: map[string]*lag{}} }
+func newLags() *lags {
+	return &lags{caughtUp: sleep.NewSignal(), homes: map[string]*lag{}, byCell: map[group.ID]map[string]*lag{}}
+}
 
 // place notes the cell whose query a home is in, or with zero that it catches up by itself.
 func (l *lags) place(home string, cell group.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.homes[home] == nil {
-		l.homes[home] = &lag{}
+	h := cmp.Or(l.homes[home], &lag{})
+	delete(l.byCell[h.cell], home)
+	if l.byCell[cell] == nil {
+		l.byCell[cell] = map[string]*lag{}
 	}
-	l.homes[home].cell = cell
-	if cell == 0 {
-		l.catchingUp++
-	} else if l.catchingUp--; l.catchingUp == 0 {
+	h.cell, l.homes[home], l.byCell[cell][home] = cell, h, h
+	if len(l.byCell[0]) == 0 {
 		l.caughtUp.Notify()
 	}
 }
@@ -104,10 +107,8 @@ func (l *lags) sentIn(cell group.ID) map[string]uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	sent := map[string]uint64{}
-	for name, h := range l.homes {
-		if h.cell == cell {
-			sent[name] = h.sent
-		}
+	for name, h := range l.byCell[cell] {
+		sent[name] = h.sent
 	}
 	return sent
 }
