@@ -55,8 +55,11 @@ func feedCommand() *cobra.Command {
 				}
 				file.advance(batch)
 				if *once && caughtUp(batch) {
-					break
+					return nil
 				}
+			}
+			if *once {
+				return fmt.Errorf("%w: the feed was stopped before it had caught up", client.ErrRefused)
 			}
 			return nil
 		})

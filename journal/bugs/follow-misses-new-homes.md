@@ -12,4 +12,4 @@ Found by an independent model-run test, `cases/backups/follow-misses-new-homes`.
 
 **Cost.** Two small reads of the root a second for each such feed, and while the root is down, as many rounds of all cells' voters.
 
-**Test.** `TestAHomeIsCurrentOnlyByARecentHeadThatHasBeenSent`.
+**Test.** `TestAHomeIsCurrentOnlyByARecentHeadThatHasBeenSent`, and `cases/wide/feed-stays-current-without-root`.
