@@ -49,6 +49,8 @@ type nodeClock struct {
 	sync.Mutex
 	// away has, for each host, the nodes other than the first listed that may expect it.
 	away map[string][]*node
+	// unanswered has the hosts that the first was sent before it had told its site. No stand-in can pass on their retirements.
+	unanswered map[string]bool
 	// failing has the nodes that are passed over until they answer a probe, and whether one is under way.
 	failing map[*node]bool
 
@@ -187,7 +189,7 @@ func (c *Client) offer(ctx context.Context, tries *attempts, place order, hosts 
 			request.Hosts = append(request.Hosts, &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last})
 		}
 	}
-	to, response, err := c.sendReport(ctx, tries, request, func(standIn *node) { c.nodeClock.visit(hosts, standIn) })
+	to, response, err := c.sendReport(ctx, tries, request, func(to *node, first bool) { c.nodeClock.visit(hosts, to, first) })
 	if err != nil {
 		return false, err
 	}
@@ -197,6 +199,10 @@ func (c *Client) offer(ctx context.Context, tries *attempts, place order, hosts 
 		if request := place.request(retired); !retires || !tell(ctx, left, request) {
 			go c.retireFrom(left, request)
 		}
+	}
+	first := c.reportNodes()[0]
+	if retired := c.nodeClock.owedFirst(hosts, to == first); len(retired) > 0 {
+		go c.retireFrom(first, place.request(retired))
 	}
 	return response.Accepted, nil
 }
@@ -208,18 +214,38 @@ func (c *Client) retireFrom(left *node, request *kestrelv1.ReportRequest) {
 	}
 }
 
-// visit notes that hosts are being sent to a stand-in, which may take them even if the call fails.
-func (n *nodeClock) visit(hosts []HostReport, standIn *node) {
+// visit notes that hosts are being sent to a node, which may take them even if the call fails.
+func (n *nodeClock) visit(hosts []HostReport, to *node, first bool) {
 	n.Lock()
 	defer n.Unlock()
+	if first && n.contacts[to].site != "" {
+		return
+	}
 	if n.away == nil {
-		n.away = map[string][]*node{}
+		n.away, n.unanswered = map[string][]*node{}, map[string]bool{}
 	}
 	for _, host := range hosts {
-		if !slices.Contains(n.away[host.ID], standIn) {
-			n.away[host.ID] = append(n.away[host.ID], standIn)
+		if first {
+			n.unanswered[host.ID] = true
+		} else if !slices.Contains(n.away[host.ID], to) {
+			n.away[host.ID] = append(n.away[host.ID], to)
 		}
 	}
+}
+
+// owedFirst follows a call that the first node or a stand-in has taken, and returns the last words that the first has yet to hear.
+func (n *nodeClock) owedFirst(hosts []HostReport, takenByFirst bool) (retired []*kestrelv1.HostReport) {
+	n.Lock()
+	defer n.Unlock()
+	for _, host := range hosts {
+		if n.unanswered[host.ID] && host.Last && !takenByFirst {
+			retired = append(retired, &kestrelv1.HostReport{Id: host.ID, Last: true})
+		}
+		if host.Last || takenByFirst {
+			delete(n.unanswered, host.ID)
+		}
+	}
+	return retired
 }
 
 // move notes that a node has taken some hosts, and returns their last words for the stand-ins that they left.

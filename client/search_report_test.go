@@ -188,3 +188,12 @@ func TestAReportIsNotDatedAnewByANodeThatRestartedDuringAFreeze(t *testing.T) {
 	require.EqualValues(t, 2, request.Clock.Epoch)
 	require.Less(t, request.Clock.Microseconds, (90 * time.Minute).Microseconds())
 }
+
+func TestHostsAreRetiredFromAFirstNodeThatNeverAnswered(t *testing.T) {
+	home, standIn := &reportedNode{site: "home"}, &reportedNode{}
+	c := dialReported(t, home, standIn)
+	home.deaf.Store(true)
+	require.Eventually(t, func() bool { return c.Report(t.Context(), HostReport{ID: "h", Last: true}) == nil }, time.Minute, 50*time.Millisecond)
+	home.deaf.Store(false)
+	require.Eventually(t, func() bool { return home.last.Load() != nil && home.last.Load().Hosts[0].Last }, time.Minute, 50*time.Millisecond)
+}

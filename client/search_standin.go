@@ -40,16 +40,14 @@ func (c *Client) reportNodes() (nodes []*node) {
 }
 
 // sendReport gives a request to the first listed node that takes reports. It goes by their answers,
-// because a connection whose packets are dropped looks sound for a long time. It calls visit before it tries a stand-in.
-func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestrelv1.ReportRequest, visit func(*node)) (*node, *kestrelv1.ReportResponse, error) {
+// because a connection whose packets are dropped looks sound for a long time. It calls visit before it tries a node.
+func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestrelv1.ReportRequest, visit func(to *node, first bool)) (*node, *kestrelv1.ReportResponse, error) {
 	nodes := c.reportNodes()
 	for _, to := range nodes {
 		if len(nodes) == 1 || ctx.Err() != nil || c.passedOver(to) {
 			continue
 		}
-		if to != nodes[0] {
-			visit(to)
-		}
+		visit(to, to == nodes[0])
 		began := time.Now()
 		patient, cancel := context.WithTimeout(ctx, reportPatience)
 		response, code, err := c.nodeClock.call(patient, to, request)
@@ -68,9 +66,7 @@ func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestr
 	if err != nil {
 		return nil, nil, tries.outcome(err)
 	}
-	if to != nodes[0] {
-		visit(to)
-	}
+	visit(to, to == nodes[0])
 	response, _, err := c.nodeClock.call(ctx, to, request)
 	return to, response, tries.outcome(err)
 }

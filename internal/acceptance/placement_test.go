@@ -64,6 +64,19 @@ var placementTests = map[string]func(user){
 		require.Equal(u, "bay-sound", host.ID)
 		require.Equal(u, "bay-sound", u.found(c, client.Query{Where: "exists bays_left"}, 1).Hosts[0].ID)
 	},
+	"ended-reservations-make-way-under-a-quota": func(u user) {
+		home, c := u.Sites[4].Name, u.dial(0)
+		u.kestrel(0, "admin", "quota", home+"/reserved/", "--records", "1").exits(0)
+		for i := range 3 {
+			host, err := client.NewHost(fmt.Sprint("host", i), map[string]float64{"cores_capacity": 1}, map[string]string{"reserve_in": home})
+			require.NoError(u, err)
+			session, err := c.Open(u.Context(), client.Controller{Name: "brief"})
+			require.NoError(u, err)
+			_, err = session.Reserve(u.Context(), host, map[string]int64{"cores": 1}, nil)
+			require.NoError(u, err)
+			require.NoError(u, session.Close(u.Context()))
+		}
+	},
 	"rivals-share-a-host-and-never-overbook-it": func(u user) {
 		home, where := u.Sites[2].Name, `id = "rack/7"`
 		u.keepReporting(2, client.HostReport{ID: "rack/7", Attrs: map[string]float64{"cores_capacity": 10}, Labels: map[string]string{"reserve_in": home}})
