@@ -74,7 +74,7 @@ func (p *placing) run(ctx context.Context) (Host, *Lease, error) {
 		if err != nil {
 			return Host{}, nil, cmp.Or(p.refusal, err)
 		}
-		hosts := slices.DeleteFunc(answer.Hosts, func(host Host) bool { return p.refused[host.ID] })
+		hosts := slices.DeleteFunc(answer.Hosts, p.passesOver)
 		switch {
 		case len(hosts) > 0:
 			lastFound = time.Now()
@@ -130,12 +130,17 @@ func (p *placing) nextQuery(homes ...string) Query {
 	return q
 }
 
+func (p *placing) passesOver(host Host) bool {
+	home, _ := host.Label(reservation.HomeLabel)
+	return p.refused[host.ID] || p.refusals[home] >= placeRefusals
+}
+
 // try returns neither a lease nor an error if another host may do.
 func (p *placing) try(ctx context.Context, host Host) (*Lease, error) {
-	home, _ := host.Label(reservation.HomeLabel)
-	if p.refusals[home] >= placeRefusals {
+	if p.passesOver(host) {
 		return nil, nil
 	}
+	home, _ := host.Label(reservation.HomeLabel)
 	attempt, giveWay := context.WithCancel(ctx)
 	defer giveWay()
 	// A home that is only slow keeps all the time, unless another has room.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology/topologytest"
@@ -57,8 +58,8 @@ func (w *movers) reportAll() {
 }
 
 // drawRequest gives every valid combination of order, nearness, spread, limit, choice and totals.
-func (w *movers) drawRequest(bound int) *kestrelv1.SearchRequest {
-	r := &kestrelv1.SearchRequest{Query: fmt.Sprint("cpu < ", bound)}
+func (w *movers) drawRequest() *kestrelv1.SearchRequest {
+	r := &kestrelv1.SearchRequest{}
 	name := []string{"site", "region", "rack", "rack", "cpu", "zero"}[w.random.IntN(6)]
 	if w.random.IntN(8) == 0 {
 		r.GroupBy, r.Sum = name, []string{"cpu"}
@@ -207,17 +208,41 @@ func (m plainModel) checkTotals(answer Answer) error {
 	return nil
 }
 
+func newMovers(seed uint64, hosts int) *movers {
+	fleet := topologytest.Fleet([]int{5, 2, 1}, func(a, b int) time.Duration { return time.Duration(20*(a+b)) * time.Millisecond })
+	fleet.Search.SitesPerShard = []int{100, 3}[seed%2]
+	w := &movers{Sim: New(Config{Seed: seed, Fleet: fleet})}
+	for i := range hosts {
+		w.hosts = append(w.hosts, &mover{plainHost: plainHost{id: fmt.Sprint("h", i)}})
+		w.change(w.hosts[i])
+	}
+	w.reportAll()
+	return w
+}
+
+// askFor7Seconds has any site make some requests, and judges their answers. It returns how many had no flag.
+func (w *movers) askFor7Seconds(t *testing.T, draw func() *kestrelv1.SearchRequest) (unflagged int) {
+	for range 350 {
+		request, bound := draw(), 10+w.random.IntN(60)
+		request.Query = fmt.Sprint("cpu < ", bound)
+		w.Ask(w.Sites[w.random.IntN(len(w.Sites))], request, func(answer Answer) {
+			check := plainModel.checkHosts
+			if request.GroupBy != "" {
+				check = plainModel.checkTotals
+			}
+			require.NoError(t, check(w.model(request, bound), answer), "%v; replay with -seed %d -seeds 1", request, w.Seed)
+			if len(answer.Missing) == 0 {
+				unflagged++
+			}
+		})
+		w.Run(20 * time.Millisecond)
+	}
+	return unflagged
+}
+
 func TestEveryKindOfQueryAgreesWithAPlainModelWhileHostsMove(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		fleet := topologytest.Fleet([]int{5, 2, 1}, func(a, b int) time.Duration { return time.Duration(20*(a+b)) * time.Millisecond })
-		fleet.Search.SitesPerShard = []int{100, 3}[seed%2]
-		w := &movers{Sim: New(Config{Seed: seed, Fleet: fleet})}
-		for i := range 60 {
-			w.hosts = append(w.hosts, &mover{plainHost: plainHost{id: fmt.Sprint("h", i)}})
-			w.change(w.hosts[i])
-		}
-		w.reportAll()
-		unflagged := 0
+		w, unflagged := newMovers(seed, 60), 0
 		for _, moving := range []int{1, 3, 30, 10, 0} {
 			w.Run(15 * time.Second)
 			for range moving {
@@ -226,22 +251,31 @@ func TestEveryKindOfQueryAgreesWithAPlainModelWhileHostsMove(t *testing.T) {
 			if moving == 0 {
 				w.Sites[w.random.IntN(len(w.Sites))].Side = 1
 			}
-			for range 350 {
-				bound := 10 + w.random.IntN(60)
-				request := w.drawRequest(bound)
-				w.Ask(w.Sites[w.random.IntN(len(w.Sites))], request, func(answer Answer) {
-					check := plainModel.checkHosts
-					if request.GroupBy != "" {
-						check = plainModel.checkTotals
-					}
-					require.NoError(t, check(w.model(request, bound), answer), "%v; replay with -seed %d -seeds 1", request, seed)
-					if len(answer.Missing) == 0 {
-						unflagged++
-					}
-				})
-				w.Run(20 * time.Millisecond)
-			}
+			unflagged += w.askFor7Seconds(t, w.drawRequest)
 		}
 		require.Greater(t, unflagged, 500, "seed %d", seed)
+	}
+}
+
+func TestSpreadsAgreeWithAPlainModelWhileSitesTurnToStandIns(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts   int
+		request *kestrelv1.SearchRequest
+	}{
+		"the best of each site": {300, &kestrelv1.SearchRequest{OrderBy: "cpu", Limit: 3, Per: "site", MaxPer: 3}},
+		"any of each rack":      {60, &kestrelv1.SearchRequest{Per: "rack", MaxPer: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+				w := newMovers(seed, c.hosts)
+				w.Run(15 * time.Second)
+				for _, h := range w.hosts {
+					if h.site.index < 3 {
+						h.site = w.Sites[h.site.index+1]
+					}
+				}
+				require.Positive(t, w.askFor7Seconds(t, func() *kestrelv1.SearchRequest { return proto.CloneOf(c.request) }))
+			}
+		})
 	}
 }
