@@ -55,3 +55,21 @@ So these stay, as tests of the assumption's edge:
 ## Witnesses whose uptime matches a frozen clock: it does not hold
 
 They can see that two counts of time have met. That is [fixed](bugs/uptime-matches-frozen-clock.md).
+
+## A flagged answer with no old report: only by returning nothing
+
+A side with no witness that hands over any report hands over the same one if it all freezes just before. So only a side that returns no hosts is safe, and [waiting gave more old reports, not fewer](bugs/frozen-side-gives-old-reports.md).
+That design is possible, and was simulated. It ends search wherever a region is cut off, though no clock has stopped, and still leaves the frozen majority. It was not adopted.
+The same holds for a query that trusts near clocks. Nodes do heed [every other sign](bugs/signs-of-a-freeze-ignored.md) that we know of: their date, the caller's, and their hosts' clocks.
+
+## A host that only a lost disk knew: it holds while reports wait for no quorum
+
+A site is cut off, takes a new host, and loses its disk. In another run the host never came. Every machine that is left has the same state in both, so either both are flagged or neither.
+Flagging both means an operator's word after every restart, since a disk that was put back looks like any other. Refusing the report instead would hide a cut-off site's new hosts from its own tools.
+A reporter that needs more has the reply's `enrolled`.
+
+## A site that was added beyond a split: open
+
+A region's quorum can have its majority elsewhere. It adds a site while all the region's other sites are beyond a split, with a majority of the regions. A query for the whole fleet is flagged there, but one for that region is not.
+Its nodes receive what they would if the other side were dead, so they would have to flag both: every answer for a region whose quorum, or the root, has not confirmed its map in the last 5 s.
+That is possible, but it makes every search depend on the parents. It was not built. `TestASideOfASplitStillLacksASiteThatWasAddedOnTheOther` shows the gap.
