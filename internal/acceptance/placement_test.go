@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/launch/launchtest"
 )
 
 var placementTests = map[string]func(user){
@@ -66,7 +67,7 @@ var placementTests = map[string]func(user){
 	},
 	"ended-reservations-make-way-under-a-quota": func(u user) {
 		home, c := u.Sites[4].Name, u.dial(0)
-		u.kestrel(0, "admin", "quota", home+"/reserved/", "--records", "1").exits(0)
+		u.start(launchtest.Binary(u), "admin", "quota", home+"/reserved/", "--records", "1", "--addr", u.Sites[0].Addr).exits(0)
 		for i := range 3 {
 			host, err := client.NewHost(fmt.Sprint("host", i), map[string]float64{"cores_capacity": 1}, map[string]string{"reserve_in": home})
 			require.NoError(u, err)
