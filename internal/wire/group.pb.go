@@ -285,6 +285,8 @@ type Envelope struct {
 	Runs       []*Run      `protobuf:"bytes,92,rep,name=runs,proto3" json:"runs,omitempty"`
 	Withdrawal *Withdrawal `protobuf:"bytes,60,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	Dates      *Dates      `protobuf:"bytes,61,opt,name=dates,proto3" json:"dates,omitempty"`
+	// For the site's sponsor, and not for a replica.
+	Barrier *Barrier `protobuf:"bytes,62,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// Gives a follower a frame that is on its way to the leader. It asks for nothing, and gets no answer.
 	FrameCopy *Request `protobuf:"bytes,150,opt,name=frame_copy,json=frameCopy,proto3" json:"frame_copy,omitempty"`
 	// From a follower: the indexes of abridged entries whose copies have not come. From the leader: such entries in full.
@@ -453,6 +455,13 @@ func (x *Envelope) GetWithdrawal() *Withdrawal {
 func (x *Envelope) GetDates() *Dates {
 	if x != nil {
 		return x.Dates
+	}
+	return nil
+}
+
+func (x *Envelope) GetBarrier() *Barrier {
+	if x != nil {
+		return x.Barrier
 	}
 	return nil
 }
@@ -3680,7 +3689,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\x81\b\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xb2\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -3702,7 +3711,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18< \x01(\v2\x18.kestrel.wire.WithdrawalR\n" +
 	"withdrawal\x12)\n" +
-	"\x05dates\x18= \x01(\v2\x13.kestrel.wire.DatesR\x05dates\x125\n" +
+	"\x05dates\x18= \x01(\v2\x13.kestrel.wire.DatesR\x05dates\x12/\n" +
+	"\abarrier\x18> \x01(\v2\x15.kestrel.wire.BarrierR\abarrier\x125\n" +
 	"\n" +
 	"frame_copy\x18\x96\x01 \x01(\v2\x15.kestrel.wire.RequestR\tframeCopy\x12\x19\n" +
 	"\alacking\x18\x97\x01 \x03(\x04R\alacking\x120\n" +
@@ -4103,6 +4113,7 @@ var file_wire_group_proto_goTypes = []any{
 	(*ReplicaStatus_Peer)(nil), // 31: kestrel.wire.ReplicaStatus.Peer
 	(*Withdrawal)(nil),         // 32: kestrel.wire.Withdrawal
 	(*Dates)(nil),              // 33: kestrel.wire.Dates
+	(*Barrier)(nil),            // 34: kestrel.wire.Barrier
 }
 var file_wire_group_proto_depIdxs = []int32{
 	27, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
@@ -4118,44 +4129,45 @@ var file_wire_group_proto_depIdxs = []int32{
 	5,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
 	32, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
 	33, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
-	9,  // 13: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
-	28, // 14: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
-	5,  // 15: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
-	27, // 16: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	11, // 17: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	19, // 18: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	2,  // 19: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	12, // 20: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	11, // 21: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	31, // 22: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	16, // 23: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 24: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	1,  // 25: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
-	16, // 26: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 27: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	14, // 28: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	25, // 29: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	15, // 30: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	3,  // 31: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 32: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	23, // 33: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	21, // 34: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	11, // 35: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	5,  // 36: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	22, // 37: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	5,  // 38: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	25, // 39: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	1,  // 40: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
-	11, // 41: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	28, // 42: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	29, // 43: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	24, // 44: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	28, // 45: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	34, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
+	9,  // 14: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
+	28, // 15: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
+	5,  // 16: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
+	27, // 17: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	11, // 18: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	19, // 19: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	2,  // 20: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	12, // 21: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	11, // 22: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	31, // 23: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	16, // 24: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 25: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	1,  // 26: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
+	16, // 27: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 28: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	14, // 29: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	25, // 30: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	15, // 31: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	3,  // 32: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 33: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	23, // 34: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	21, // 35: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	11, // 36: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	5,  // 37: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	22, // 38: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	5,  // 39: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	25, // 40: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 41: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	11, // 42: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	28, // 43: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	29, // 44: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	24, // 45: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	28, // 46: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }

@@ -29,8 +29,10 @@ type Touch struct {
 	Sessions []*Touch_Session       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// A random number for this run of the node, and one that rises with each of its touches. A permit that names
 	// supports replaces those of the same run with lower numbers.
-	Holder        uint64 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Holder uint64 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// The sites that have given those supports. They change no state.
+	Sponsors      []string `protobuf:"bytes,4,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,13 @@ func (x *Touch) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Touch) GetSponsors() []string {
+	if x != nil {
+		return x.Sponsors
+	}
+	return nil
 }
 
 // Touched is a cell's answer to a touch. Its lists run in parallel with the touch's sessions.
@@ -456,6 +465,76 @@ func (x *Withdrawal) GetRetracted() bool {
 	return false
 }
 
+// Barrier says that a lease has been taken from a session. It goes from a cell's voters to the session's sponsors, and on to its nodes.
+type Barrier struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Cell       uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Attachment uint64                 `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// As in Confirmation.barrier.
+	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barrier) Reset() {
+	*x = Barrier{}
+	mi := &file_wire_permit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barrier) ProtoMessage() {}
+
+func (x *Barrier) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_permit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
+func (*Barrier) Descriptor() ([]byte, []int) {
+	return file_wire_permit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Barrier) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Barrier) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Barrier) GetAttachment() uint64 {
+	if x != nil {
+		return x.Attachment
+	}
+	return 0
+}
+
+func (x *Barrier) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Dates is what one voter tells another that has lately restarted. Its lists run in parallel.
 type Dates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -474,7 +553,7 @@ type Dates struct {
 
 func (x *Dates) Reset() {
 	*x = Dates{}
-	mi := &file_wire_permit_proto_msgTypes[4]
+	mi := &file_wire_permit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +565,7 @@ func (x *Dates) String() string {
 func (*Dates) ProtoMessage() {}
 
 func (x *Dates) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[4]
+	mi := &file_wire_permit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +578,7 @@ func (x *Dates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dates.ProtoReflect.Descriptor instead.
 func (*Dates) Descriptor() ([]byte, []int) {
-	return file_wire_permit_proto_rawDescGZIP(), []int{4}
+	return file_wire_permit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Dates) GetWanted() bool {
@@ -541,13 +620,14 @@ func (x *Dates) GetServedMs() []uint32 {
 type RenewalMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sponsor       *SponsorMessage        `protobuf:"bytes,1,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
+	Barriers      []*Barrier             `protobuf:"bytes,60,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewalMessage) Reset() {
 	*x = RenewalMessage{}
-	mi := &file_wire_permit_proto_msgTypes[5]
+	mi := &file_wire_permit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +639,7 @@ func (x *RenewalMessage) String() string {
 func (*RenewalMessage) ProtoMessage() {}
 
 func (x *RenewalMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[5]
+	mi := &file_wire_permit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,12 +652,19 @@ func (x *RenewalMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalMessage.ProtoReflect.Descriptor instead.
 func (*RenewalMessage) Descriptor() ([]byte, []int) {
-	return file_wire_permit_proto_rawDescGZIP(), []int{5}
+	return file_wire_permit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewalMessage) GetSponsor() *SponsorMessage {
 	if x != nil {
 		return x.Sponsor
+	}
+	return nil
+}
+
+func (x *RenewalMessage) GetBarriers() []*Barrier {
+	if x != nil {
+		return x.Barriers
 	}
 	return nil
 }
@@ -606,7 +693,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_wire_permit_proto_msgTypes[6]
+	mi := &file_wire_permit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +705,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[6]
+	mi := &file_wire_permit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +718,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_wire_permit_proto_rawDescGZIP(), []int{6}
+	return file_wire_permit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Confirmation) GetSession() uint64 {
@@ -717,7 +804,7 @@ type Touch_Session struct {
 
 func (x *Touch_Session) Reset() {
 	*x = Touch_Session{}
-	mi := &file_wire_permit_proto_msgTypes[7]
+	mi := &file_wire_permit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +816,7 @@ func (x *Touch_Session) String() string {
 func (*Touch_Session) ProtoMessage() {}
 
 func (x *Touch_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_permit_proto_msgTypes[7]
+	mi := &file_wire_permit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,11 +885,12 @@ var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\xad\x02\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\xc9\x02\n" +
 	"\x05Touch\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\x1a\xba\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bsponsors\x18\x04 \x03(\tR\bsponsors\x1a\xba\x01\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +
@@ -849,15 +937,23 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\x06rounds\x18\x06 \x03(\x06R\x06rounds\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\bR\awarning\x12\x18\n" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12\x1d\n" +
-	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\"\x8b\x01\n" +
+	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\"s\n" +
+	"\aBarrier\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x03 \x01(\x04R\n" +
+	"attachment\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\x8b\x01\n" +
 	"\x05Dates\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\bR\x06wanted\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x17\n" +
 	"\aleft_ms\x18\x04 \x03(\rR\x06leftMs\x12\x1b\n" +
-	"\tserved_ms\x18\x05 \x03(\rR\bservedMs\"H\n" +
+	"\tserved_ms\x18\x05 \x03(\rR\bservedMs\"{\n" +
 	"\x0eRenewalMessage\x126\n" +
-	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\"\xf3\x01\n" +
+	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\x121\n" +
+	"\bbarriers\x18< \x03(\v2\x15.kestrel.wire.BarrierR\bbarriers\"\xf3\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -883,25 +979,27 @@ func file_wire_permit_proto_rawDescGZIP() []byte {
 	return file_wire_permit_proto_rawDescData
 }
 
-var file_wire_permit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_permit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_permit_proto_goTypes = []any{
 	(*Touch)(nil),          // 0: kestrel.wire.Touch
 	(*Touched)(nil),        // 1: kestrel.wire.Touched
 	(*SponsorMessage)(nil), // 2: kestrel.wire.SponsorMessage
 	(*Withdrawal)(nil),     // 3: kestrel.wire.Withdrawal
-	(*Dates)(nil),          // 4: kestrel.wire.Dates
-	(*RenewalMessage)(nil), // 5: kestrel.wire.RenewalMessage
-	(*Confirmation)(nil),   // 6: kestrel.wire.Confirmation
-	(*Touch_Session)(nil),  // 7: kestrel.wire.Touch.Session
+	(*Barrier)(nil),        // 4: kestrel.wire.Barrier
+	(*Dates)(nil),          // 5: kestrel.wire.Dates
+	(*RenewalMessage)(nil), // 6: kestrel.wire.RenewalMessage
+	(*Confirmation)(nil),   // 7: kestrel.wire.Confirmation
+	(*Touch_Session)(nil),  // 8: kestrel.wire.Touch.Session
 }
 var file_wire_permit_proto_depIdxs = []int32{
-	7, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
+	8, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
 	2, // 1: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: kestrel.wire.RenewalMessage.barriers:type_name -> kestrel.wire.Barrier
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_wire_permit_proto_init() }
@@ -915,7 +1013,7 @@ func file_wire_permit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_permit_proto_rawDesc), len(file_wire_permit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

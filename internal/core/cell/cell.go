@@ -93,6 +93,7 @@ func (c *Cell) advance() time.Duration {
 	next := c.advanceReplica()
 	c.askForDates()
 	if !c.Seated() {
+		c.revoked = nil
 		return next
 	}
 	// A follower that serves a session's stream learns of new grants only with the commit index.
@@ -112,6 +113,7 @@ func (c *Cell) advance() time.Duration {
 	if busy {
 		next = c.advanceReplica()
 	}
+	c.tellOfRevoked()
 	c.redirectSubscribers()
 	if c.now < c.burst.overAt {
 		c.AnnounceEmbargo()

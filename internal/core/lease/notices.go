@@ -34,6 +34,9 @@ func (s *State) notify(c *session, grant *wire.Grant) {
 	s.table.Set(noticeKey(c.id, notice.Position), wire.Encode(grant))
 	s.addNotice(c, notice)
 	s.trimNotices(c)
+	if grant.Kind == wire.Grant_REVOKED && grant.Acquire == 0 {
+		s.timer.Revoked(s.describeSession(c))
+	}
 }
 
 func (s *State) noteRead(c *session, position uint64) {

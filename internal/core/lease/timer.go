@@ -15,6 +15,8 @@ type Timer interface {
 	Arrived(session Session, home string, index uint64, attached bool)
 	// Brought says what is left of those. It may be said again later, or of a home that brought the session nothing.
 	Brought(SessionID, Arrival)
+	// Revoked says that a lease has been taken from the session, whose Barrier is now after that.
+	Revoked(Session)
 	// Pack describes a session's permits for a home that leaves.
 	Pack(session Session, attached bool) Permits
 }
@@ -26,4 +28,5 @@ func (untimed) Attached(Session)                                     {}
 func (untimed) Touched(Session, *wire.Touch, *wire.Touch_Session)    {}
 func (untimed) Arrived(Session, string, uint64, bool)                {}
 func (untimed) Brought(SessionID, Arrival)                           {}
+func (untimed) Revoked(Session)                                      {}
 func (untimed) Pack(Session, bool) Permits                           { return Permits{} }

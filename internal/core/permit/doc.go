@@ -39,7 +39,7 @@
 // A token may be used again, and no life of it is told of another's renewals: see lives.go.
 //
 // A permit may have been given before a lease was taken from the session. Whoever waits for the end of a belief
-// without an expiry must therefore wait for [Longest], and not for a TTL.
+// without an expiry must therefore wait for [Longest], and not for a TTL. Sponsors usually end it sooner: see barriers.go.
 //
 // # What is saved
 //

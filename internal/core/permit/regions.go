@@ -40,15 +40,19 @@ func (s *Sponsor) Hear(now time.Duration, node string) {
 	}
 }
 
-// outlasted reports whether two regions were heard throughout another's silence. One of them may be the sponsor's own.
+// outlasted reports whether two regions are still heard after another's silence, and the backbone has worked throughout it.
+// The sponsor's own region shows nothing of that, so a gap there does not count against it.
 func (s *Sponsor) outlasted(silent hearing) bool {
-	others := 0
+	throughout := 0
 	for _, h := range s.hearings {
-		if h.since <= silent.at && h.at-silent.at >= limits.DefaultTTL-mostHold {
-			others++
+		if h.at-silent.at < limits.DefaultTTL-mostHold {
+			continue
+		}
+		if h.since <= silent.at || s.Site != "" && h.region == s.regionOf(s.Site) {
+			throughout++
 		}
 	}
-	return others >= 2
+	return throughout >= 2
 }
 
 func (s *Sponsor) losePatience(now time.Duration, region string) {

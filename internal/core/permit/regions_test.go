@@ -47,3 +47,13 @@ func TestOnlyARegionThatAloneIsSilentLosesItsPatience(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapInItsOwnRegionHidesNoDarkOneFromASponsor(t *testing.T) {
+	for site, gone := range map[string]bool{"a9": true, "c9": false} {
+		sponsor := NewSponsor(nowhere{}, nil, initial, nil)
+		sponsor.Site = site
+		dark := hearing{region: "b", at: 5 * time.Second}
+		sponsor.hearings = []hearing{{region: "a", since: 6 * time.Second, at: 7 * time.Second}, dark, {region: "c", at: 7 * time.Second}}
+		require.Equal(t, gone, sponsor.outlasted(dark), site)
+	}
+}

@@ -57,6 +57,7 @@ type entry struct {
 	permits  []saved
 	notices  []notice
 	sendings []sending
+	sponsors []string
 	// These stand for permits that this replica has not seen.
 	brought      []brought
 	assumedUntil time.Duration
@@ -196,6 +197,7 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 	permit := saved{ends: sentBy + withDrift(milliseconds(part.LastsMs)), holder: touch.Holder, number: touch.Number}
 	if len(part.Supports) == sponsorCount {
 		permit.names = slices.Clone(part.Supports)
+		e.noteSponsors(touch)
 		e.replace(&permit, sentBy+withDrift(max(e.ttl, milliseconds(part.TtlMs))))
 	}
 	e.permits = slices.DeleteFunc(e.permits, func(old saved) bool { return old.ends <= r.now })

@@ -91,6 +91,7 @@ func (h *Holder) sendTouches(now time.Duration, all bool) {
 				touch.Sessions = append(touch.Sessions, h.ask(now, l, &wish))
 			}
 		}
+		touch.Sponsors = sponsorsOf(requests)
 		c.pending[touch.Number] = requests
 		h.out.Touch(c.id, touch, permitTime)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -115,4 +116,67 @@ func TestAHomeTakesAlongTheBeliefOfAnOwnerThatHasDetached(t *testing.T) {
 			s.await(time.Minute, "the waiter's turn", func() bool { return waiter.holds(key) })
 		})
 	}
+}
+
+func TestPromisesHoldWhileNodesFreeze(t *testing.T) {
+	eachSeed(*firstSeed, max(*seedCount/4, 1), func(seed uint64) bool {
+		w := newWorld(seed, story(t))
+		w.shape = w.drawShape()
+		w.ttls[0] = 5 * time.Second
+		w.freezes, w.longLogs, w.clockless = true, true, seed%2 == 0
+		if err := w.playAtRandom(w.found).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		return true
+	})
+}
+
+func TestASessionOutlivesAnEarlierOneWithItsToken(t *testing.T) {
+	script(t, func(s scene) {
+		first := s.addController(s.byName["B2"], &wire.Controller{Name: "owner"}, 0)
+		first.opening = 1
+		first.acquire("a/2", false, "")
+		s.runFor(20 * time.Second)
+		first.die()
+		s.counts.Sessions--
+		second := s.addController(first.site, first.spec, 0)
+		second.opening = 2
+		h := s.take(second)
+		s.waiter("C2")
+		crash := &wire.Detach{Attachment: first.links[0].attachment, Crashed: true, Openings: new(uint64(1))}
+		s.operator.submit(&operation{body: &wire.Operation{Session: first.session, Opening: first.opening, Kind: &wire.Operation_Detach{Detach: crash}}})
+		s.runFor(15 * time.Second)
+		s.keeps(second, h)
+	})
+}
+
+func TestARevokedOwnerThatHearsNothingFromItsCellBelievesForOneTTL(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("D2", 0)
+		s.clog(owner.site, time.Minute)
+		s.revokeByForce()
+		s.runFor(limits.DefaultTTL)
+		require.False(t, s.runUntil(15*time.Second, func() bool { return owner.holds(key) }))
+	})
+}
+
+// A known issue. No message reaches the node.
+func TestARevokedOwnerWithoutSponsorsStillBelievesForItsPermit(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("D2", 0)
+		owner.site.sponsorless = true
+		s.runFor(15 * time.Second)
+		s.clog(owner.site, time.Minute)
+		s.revokeByForce()
+		took := s.await(permit.Longest, "the owner's doubt", func() bool { return !owner.holds(key) })
+		require.Greater(t, took, limits.DefaultTTL, "the known issue is gone")
+	})
+}
+
+func (s scene) revokeByForce() {
+	require.Equal(s.t, wire.Code_OK, s.outcome(func() *operation {
+		op := &operation{body: &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Key: key, Force: true}}}, home: homeOf(key)}
+		s.operator.submit(op)
+		return op
+	}))
 }

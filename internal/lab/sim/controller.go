@@ -20,6 +20,8 @@ type controller struct {
 	session  uint64
 	spec     *wire.Controller
 	capacity uint32
+	// opening, if set, tells it from the other sessions with its token.
+	opening uint64
 	// stalled has it say that its writes do not reach its node.
 	stalled bool
 	// sent holds, for each renewal, when it was sent by the controller's clock and in true time.
@@ -140,6 +142,7 @@ func (c *controller) attaching(op *operation, done func(int, *wire.Result)) {
 	var visited []int
 	began := c.clock()
 	op.body.Session = c.session
+	op.body.Opening = c.opening
 	op.sending = func(cell int) {
 		visited = append(visited, cell)
 		c.links[cell].attaching++

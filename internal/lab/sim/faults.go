@@ -107,7 +107,11 @@ func (w *world) stopGracefully(s *site) {
 
 func (w *world) pauseSite(s *site, period time.Duration) {
 	w.tell("%s pauses for %v", s, period)
-	s.pause(period)
+	if w.freezes {
+		s.freeze(period)
+	} else {
+		s.pause(period)
+	}
 }
 
 func (w *world) stall(s *site, period time.Duration) {

@@ -38,6 +38,7 @@ func (s *site) newPermits() *permits {
 	// The beat is by the wall clock, which is taken to be right when the node starts.
 	p.holder.SetBeat(-s.w.now)
 	p.sponsor = permit.NewSponsor(s, &s.roster, fleet.RegionOf, random)
+	p.sponsor.Site = s.name
 	return p
 }
 
@@ -80,7 +81,12 @@ func (p *permits) Confirm(session uint64, confirmations []*wire.Confirmation) {
 	})
 }
 
-func (p *permits) receive(from string, message *wire.SponsorMessage) {
+func (p *permits) receive(from string, datagram *wire.RenewalMessage) {
+	message := datagram.Sponsor
+	if message == nil {
+		p.holder.Bar(datagram.Barriers)
+		return
+	}
 	if message.Answer {
 		p.with(func(now time.Duration) { p.holder.Receive(now, from, message) })
 		p.sponsor.Hear(p.clock(), from)
@@ -112,6 +118,9 @@ func (p *permits) renew(c *controller, sequence uint64, links [cellCount]link) {
 	}
 	p.with(func(now time.Duration) {
 		p.holder.Open(now, c.session, time.Duration(c.spec.TtlMs)*time.Millisecond, c.spec.Site)
+		if sequence == 1 {
+			p.holder.Reopen(c.session)
+		}
 		for cell, k := range links {
 			if k.attached() || k.attaching > 0 {
 				p.holder.Follow(c.session, cellID(cell), k.holds)

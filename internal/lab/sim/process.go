@@ -19,6 +19,8 @@ type process struct {
 	// The clock gains drift parts per million on true time.
 	drift  int64
 	offset time.Duration
+	// frozenAt, if set, is what it will show when the pause ends.
+	frozenAt time.Duration
 	// With a processor, its steps wait for their turns. It is enlisted while any do.
 	processor *processor
 	steps     deque.Deque[func()]
@@ -69,16 +71,17 @@ func (p *process) pause(period time.Duration) {
 
 // freeze is a pause in which the clock stands still, as in a virtual machine.
 func (p *process) freeze(period time.Duration) {
-	before, life := p.clock(), p.life
-	p.w.after(period, func() {
-		if p.life == life {
-			p.offset -= p.clock() - before
-		}
-	})
+	if p.running() {
+		p.frozenAt = p.clock()
+	}
 	p.pause(period)
 }
 
 func (p *process) resume() {
+	if p.frozenAt != 0 {
+		p.offset -= p.clock() - p.frozenAt
+		p.frozenAt = 0
+	}
 	backlog, life := p.backlog, p.life
 	p.pausedUntil, p.backlog = 0, nil
 	for _, action := range backlog {
@@ -90,6 +93,7 @@ func (p *process) resume() {
 
 func (p *process) kill() {
 	p.up, p.pausedUntil, p.backlog = false, 0, nil
+	p.frozenAt = 0
 	p.steps.Clear()
 	p.life++
 }

@@ -157,7 +157,7 @@ func (s *site) deliver(p packet) {
 		case transport.KindBreak:
 			s.router.with(func() { s.router.core.Broke(p.from.name) })
 		default:
-			s.permits.receive(p.from.name, decode[wire.RenewalMessage](p.payload).Sponsor)
+			s.permits.receive(p.from.name, decode[wire.RenewalMessage](p.payload))
 		}
 	})
 }
@@ -165,6 +165,10 @@ func (s *site) deliver(p packet) {
 func (s *site) toMember(p packet) {
 	envelope := &wire.Envelope{}
 	must(envelope.UnmarshalVTUnsafe(p.payload))
+	if envelope.Barrier != nil {
+		s.permits.sponsor.Bar(s.clock(), envelope.Barrier)
+		return
+	}
 	s.w.tamper(envelope)
 	cell := cellOf(envelope.Group)
 	s.w.model.noteRequest(envelope.Request)

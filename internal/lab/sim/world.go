@@ -37,6 +37,8 @@ type world struct {
 	backsUp bool
 	// longLogs has a replica apply its committed log before it has started, as it does with one that is too long to hold.
 	longLogs bool
+	// freezes has the clock of a node stand still while that is paused.
+	freezes bool
 	// clockless has controllers say nothing of their clocks, as those of 0.6.0 do.
 	clockless bool
 	// era ends the faults of an earlier act, whose repairs must not disturb a later one.

@@ -113,6 +113,7 @@ func (j job) holdFrom(sequence uint64) *kestrelv1.AcquireResponse {
 func TestATokenThatWasClosedElsewhereRenewsFromOne(t *testing.T) {
 	c := newCluster(t)
 	j := c.newJob("r0-s1", "the secret of this job").open()
+	j.renew(1)
 	held := j.holdFrom(5000)
 	away := c.newJob("r1-s1", j.token)
 	_, err := away.api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Session: j.token, Name: "job", Cursors: []*kestrelv1.Cursor{held.Cursor}})

@@ -104,7 +104,11 @@ func (r *Renewals) end(session uint64, how func(uint64)) {
 
 func (r *Renewals) receive(from string, payload []byte) {
 	message := &wire.RenewalMessage{}
-	if message.UnmarshalVT(payload) != nil || message.Sponsor == nil {
+	if message.UnmarshalVT(payload) != nil {
+		return
+	}
+	if message.Sponsor == nil {
+		r.holder.with(func(time.Duration) { r.holder.core.Bar(message.Barriers) })
 		return
 	}
 	if message.Sponsor.Answer {
