@@ -5,6 +5,7 @@ import os
 import queue
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -177,6 +178,18 @@ class ControllerTest(unittest.TestCase):
                 os._exit(1)
         self.assertEqual(os.waitpid(child, 0)[1], 0)
         self.assertEqual(lease.put(b"parent"), 1)
+
+    @unittest.skipUnless(sys.platform == "linux", "only Linux lets the sidecar watch a process")
+    def test_a_forked_child_does_not_hide_its_parents_death(self) -> None:
+        source = (
+            "import os, sys; from kestrel import sidecar; "
+            "session = sidecar.Session(sidecar.Client(sys.argv[1]), 'parent'); "
+            "os.fork() and os._exit(0); "
+            "session._link._connection.socket.makefile().read()"
+        )
+        # The child keeps the output open until the sidecar has hung up.
+        argv = [sys.executable, "-c", source, self.client.socket]
+        subprocess.run(argv, capture_output=True, timeout=40, check=True)
 
     def test_bad_input_costs_no_lease(self) -> None:
         session = self.session("a")

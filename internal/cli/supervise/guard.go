@@ -210,7 +210,12 @@ func (g *guard) halt() {
 	g.signalGroup(syscall.SIGSTOP)
 	g.dieAfter(0)
 	for pid := range g.pause() {
-		g.pins.pin(pid)
+		if !g.pins[pid] && isGuard(pid) {
+			// An inner hold's guard does nothing but keep its own program in line, and dies if it is frozen.
+			_ = syscall.Kill(pid, syscall.SIGCONT)
+		} else {
+			g.pins.pin(pid)
+		}
 	}
 }
 

@@ -2,10 +2,15 @@ package supervise
 
 import (
 	"bufio"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -33,4 +38,69 @@ func TestAPinnedProcessTakesItsSignalsOnlyWhenItIsLetGo(t *testing.T) {
 	pinned.unpin()
 	require.Empty(t, pinned)
 	require.EqualError(t, command.Wait(), "exit status 7")
+}
+
+func TestMain(m *testing.M) {
+	if os.Args[0] != guardName {
+		m.Run()
+	} else if Guard(os.Args[2], os.Args[3], os.Args[4:]...) != nil {
+		os.Exit(1)
+	}
+}
+
+// guarding makes the test's process the guard of its own children. stepUntil takes its steps.
+func guarding(t *testing.T) (g *guard, stepUntil func(func() bool)) {
+	runtime.LockOSThread()
+	t.Cleanup(runtime.UnlockOSThread)
+	never := func(time.Duration) {}
+	g = &guard{family: adopt(), pins: pins{}, started: true, until: now() + time.Hour, wakeAfter: never, dieAfter: never}
+	t.Cleanup(g.killAll)
+	return g, func(done func() bool) {
+		t.Helper()
+		for began := time.Now(); g.step() && !done(); time.Sleep(time.Millisecond) {
+			require.Less(t, time.Since(began), time.Minute)
+			g.settledAt = now() + time.Hour
+		}
+	}
+}
+
+func exists(path string) func() bool {
+	return func() bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}
+}
+
+func TestAWrapperThatStopsItselfAfterAPauseIsContinued(t *testing.T) {
+	g, stepUntil := guarding(t)
+	trail := filepath.Join(t.TempDir(), "trail")
+	script := `trap 'trap - CONT; kill -STOP $$; : >"$0.on"' CONT; sleep 600 & : >"$0"; while :; do wait; done`
+	require.NoError(t, exec.Command("sh", "-c", script, trail).Start())
+	stepUntil(exists(trail))
+	g.until = 0
+	g.step()
+	g.until = now() + time.Hour
+	stepUntil(exists(trail + ".on"))
+}
+
+func TestAResumeLeavesAnInnerProgramToItsOwnGuard(t *testing.T) {
+	g, stepUntil := guarding(t)
+	trail := filepath.Join(t.TempDir(), "trail")
+	inner, err := New([]string{"sh", "-c", `trap ': >"$0.on"' USR2; echo $$ >"$0.new"; mv "$0.new" "$0"; while :; do :; done`, trail})
+	require.NoError(t, err)
+	inner.send(order{Argv: inner.argv, Until: now() + time.Hour})
+	stepUntil(exists(trail))
+	text, err := os.ReadFile(trail)
+	require.NoError(t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	require.NoError(t, err)
+
+	g.until = 0
+	g.step()
+	require.False(t, g.pins[inner.guard.Pid], "a pinned guard would kill its program")
+	require.NoError(t, syscall.Kill(pid, syscall.SIGUSR2))
+	require.NotContains(t, g.resumable().members, pid)
+	g.until = now() + time.Hour
+	stepUntil(exists(trail + ".on"))
+	inner.Stop()
 }

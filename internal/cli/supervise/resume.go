@@ -11,31 +11,41 @@ import (
 // resumeSignal tells a guard that the guard of an outer hold has paused its program, and left it so.
 const resumeSignal = syscall.SIGUSR1
 
-// resume undoes pause, and returns the members that have children. Those come after their children, because a wrapper
-// such as su stops itself when it finds its child stopped. Another guard's program is left to that guard, whose lease may be over.
-func (f *family) resume() (parents []int) {
-	var guards []int
+// resumption is the family without the programs of other guards, whose leases may be over.
+type resumption struct {
+	// members has parents first. Those with children are in parents or in guards too.
+	members, parents, guards []int
+}
+
+func (f *family) resumable() (r resumption) {
 	self, find := os.Getpid(), childFinder()
-	members := slices.Collect(descendants(self, f.spared, func(parent int) []int {
+	r.members = slices.Collect(descendants(self, f.spared, func(parent int) []int {
 		children := find(parent)
 		switch {
 		case parent == self || len(children) == 0:
 		case isGuard(parent):
-			guards = append(guards, parent)
+			r.guards = append(r.guards, parent)
 			return nil
 		default:
-			parents = append(parents, parent)
+			r.parents = append(r.parents, parent)
 		}
 		return children
 	}))
-	for _, pid := range slices.Backward(members) {
+	return r
+}
+
+// resume undoes pause, and returns the members that have children. Those come after their children, because a wrapper
+// such as su stops itself when it finds its child stopped.
+func (f *family) resume() (parents []int) {
+	r := f.resumable()
+	for _, pid := range slices.Backward(r.members) {
 		_ = syscall.Kill(pid, syscall.SIGCONT)
 	}
 	f.signalGroup(syscall.SIGCONT)
-	for _, pid := range guards {
+	for _, pid := range r.guards {
 		_ = syscall.Kill(pid, resumeSignal)
 	}
-	return parents
+	return r.parents
 }
 
 // resumeAgain continues those of resume's parents that have stopped since, and returns those that are still there.
