@@ -47,5 +47,5 @@ If the guard was paused, and `hold` then killed or paused too, no process was le
 | SIGCONT as the guard's signal for its parent's death | It does nothing if both are paused |
 | **A kernel timer that sends the guard SIGCONT** | Chosen |
 
-Each deadline sets it anew, so it never fires while the lease is renewed. It then repeats every 20 ms, and its clock counts a suspend. In the case the program now ends 0.59 s before its heir starts.
-A guard that a debugger or a cgroup has frozen, without its program, is not woken. Nor is one on macOS.
+Each step of the guard sets it anew, so it never fires while the guard runs. It then repeats every 20 ms. In the case the program now ends 0.59 s before its heir starts.
+A guard that a debugger or a cgroup has frozen, without its program, is [killed instead](bugs/frozen-guard-outlives-lease.md). One on macOS is not woken.
