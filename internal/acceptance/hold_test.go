@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -132,6 +133,19 @@ func freeze(u user, pid int) {
 	}
 }
 
+// signallingFiles counts a process's descriptors that are set to raise a signal.
+func signallingFiles(pid int) (count int) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid))
+	for _, path := range paths {
+		var position, flags int
+		text, _ := os.ReadFile(path)
+		if _, err := fmt.Sscanf(string(text), "pos: %d\nflags: %o", &position, &flags); err == nil && flags&unix.O_ASYNC != 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux lets a process adopt orphans")
@@ -191,8 +205,9 @@ func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 			require.Empty(u, u.words(c.farewells))
 		},
 		"guard-under-a-debugger": func(u user) {
-			c := u.startCrew("", "%s &")
+			c := u.startCrew("")
 			heir := u.queue(1)
+			u.eventually("the guard has found the three groups", func() bool { return signallingFiles(c.guard) == 2*3 })
 			c.signal(syscall.SIGSTOP)
 			freeze(u, c.guard)
 			heir.event("granted")

@@ -104,3 +104,26 @@ func TestAResumeLeavesAnInnerProgramToItsOwnGuard(t *testing.T) {
 	stepUntil(exists(trail + ".on"))
 	inner.Stop()
 }
+
+// An inner hold's guard is one such tracer, but so is a debugger that lets the process run.
+func TestAProcessWithAnotherTracerStillGetsNoPin(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	command := exec.Command("sleep", "600")
+	require.NoError(t, command.Start())
+	trace(unix.PTRACE_SEIZE, command.Process.Pid, 0)
+	pinned := pins{}
+	pinned.pin(command.Process.Pid)
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+	require.Empty(t, pinned)
+}
+
+func TestAGuardThatFreezesAsItsLeaseEndsStillOutlivesIt(t *testing.T) {
+	var dies time.Duration
+	g := guard{wakeAfter: func(time.Duration) {}, dieAfter: func(after time.Duration) { dies = after }}
+	g.setAlarms(time.Second)
+	require.Less(t, dies, time.Second)
+	g.setAlarms(time.Millisecond)
+	require.Equal(t, 500*time.Millisecond, dies)
+}

@@ -3,11 +3,9 @@ package supervise
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,26 +34,4 @@ func childFinder() func(parent int) []int {
 		}
 		return children
 	}
-}
-
-// startTied starts a command whose process group the kernel kills when this process dies, which
-// covers the death of the guard and the holder together. This process alone has both ends of a pipe,
-// each set to raise SIGKILL in that group when the other closes, so the program can undo nothing.
-func startTied(command *exec.Cmd, _ *os.File) error {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-		return err
-	}
-	// This covers the moment before the pipe is set.
-	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
-	if err := command.Start(); err != nil {
-		return err
-	}
-	for _, end := range ends {
-		for _, setting := range [][2]int{{unix.F_SETOWN, -command.Process.Pid}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
-			// It fails if the program has ended already.
-			_, _ = unix.FcntlInt(uintptr(end), setting[0], setting[1])
-		}
-	}
-	return nil
 }

@@ -1,0 +1,73 @@
+package supervise
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// tiePeriod is how often the guard looks for process groups that its program has made.
+	tiePeriod = 500 * time.Millisecond
+	// Each tie takes two descriptors. Groups beyond mostTies are left to the guard's and the holder's own signals.
+	mostTies = 256
+)
+
+// tie has the kernel kill a process group when this process dies, which covers the death of the guard and the holder together.
+// This process alone has both ends of a pipe, each set to raise SIGKILL in that group when the other closes, so the program can undo nothing.
+type tie [2]int
+
+func (t *tie) open() error { return unix.Pipe2(t[:], unix.O_CLOEXEC) }
+
+func (t *tie) aim(group int) {
+	for _, end := range t {
+		for _, setting := range [][2]int{{unix.F_SETOWN, -group}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+			// It fails if the group has ended already.
+			_, _ = unix.FcntlInt(uintptr(end), setting[0], setting[1])
+		}
+	}
+}
+
+// startTied starts a command that leads a process group. It ties that, and from then on the groups that its descendants make.
+func startTied(command *exec.Cmd, _ *os.File) error {
+	var first tie
+	if err := first.open(); err != nil {
+		return err
+	}
+	// This covers the moment before the pipe is set.
+	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	if err := command.Start(); err != nil {
+		return err
+	}
+	first.aim(command.Process.Pid)
+	go func() {
+		for ties := map[int]tie{command.Process.Pid: first}; ; time.Sleep(tiePeriod) {
+			tieGroups(ties)
+		}
+	}()
+	return nil
+}
+
+func tieGroups(ties map[int]tie) {
+	for group, t := range ties {
+		// The kernel knows the group by more than its number, so the signal reaches no later one.
+		if errors.Is(syscall.Kill(-group, 0), syscall.ESRCH) {
+			_, _ = unix.Close(t[0]), unix.Close(t[1])
+			delete(ties, group)
+		}
+	}
+	for pid := range descendants(os.Getpid(), nil, childFinder()) {
+		t, tied := ties[pid]
+		if group, _ := syscall.Getpgid(pid); group != pid || tied || len(ties) >= mostTies {
+			continue
+		}
+		if t.open() == nil {
+			t.aim(pid)
+			ties[pid] = t
+		}
+	}
+}
