@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
 /**
@@ -36,8 +37,8 @@ final class Beliefs {
         boolean unconfirmed;
         /** What the program was last told. */
         private boolean doubted;
-        /** Stands for the run of the work that has not ended, if any. */
-        private Object run;
+        /** The run of the work that has not ended, if any. */
+        private Run run;
         /** Whether work has started since the last interruption. */
         private boolean worked;
         /** Whether the listener has had the recall, which the sidecar has yet to hear. */
@@ -232,7 +233,8 @@ final class Beliefs {
     /** Takes whatever step the lease's state calls for. */
     private void review(Lease lease) {
         State state = lease.state;
-        if (state.recallSeen && state.run == null) {
+        if (state.recallSeen && (state.run == null || state.run.queued)) {
+            state.run = null;
             finished.accept(lease);
             state.recallSeen = false;
         }
@@ -285,6 +287,8 @@ final class Beliefs {
         private final Lease lease;
         /** It is made while there is memory for it. */
         private final Threads.Body end = this::end;
+        /** Whether it may be waiting behind the work on other leases. */
+        private boolean queued = executor != Controller.OWN_THREADS;
         private boolean failed;
 
         Run(Lease lease) {
@@ -293,8 +297,10 @@ final class Beliefs {
 
         @Override
         public void run() {
-            // An executor may have kept a task that it failed to take.
-            if (!current()) {
+            if (Thread.holdsLock(Beliefs.this)) {
+                throw new RejectedExecutionException("work cannot run in one of the library's threads");
+            }
+            if (!begin()) {
                 return;
             }
             try {
@@ -311,8 +317,10 @@ final class Beliefs {
             }
         }
 
-        private boolean current() {
+        /** Says whether the run is still wanted. */
+        private boolean begin() {
             synchronized (Beliefs.this) {
+                queued = false;
                 return lease.state.run == this;
             }
         }
@@ -327,7 +335,7 @@ final class Beliefs {
 
         private void end() {
             synchronized (Beliefs.this) {
-                if (current()) {
+                if (lease.state.run == this) {
                     lease.state.run = null;
                     lease.state.worked &= !failed;
                 }

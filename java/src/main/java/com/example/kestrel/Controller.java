@@ -14,9 +14,11 @@ public final class Controller {
         void run(Lease lease) throws Exception;
     }
 
+    static final Executor OWN_THREADS = task -> Threads.start("kestrel-work", task::run);
+
     Work work;
     Consumer<Event> listener = event -> { };
-    Executor executor = task -> Threads.start("kestrel-work", task::run);
+    Executor executor = OWN_THREADS;
 
     private final String name;
     private Duration ttl = Duration.ZERO;
@@ -69,7 +71,10 @@ public final class Controller {
         return this;
     }
 
-    /** Runs the work on an executor, such as one of virtual threads. It must give each task a thread, or queue it. */
+    /**
+     * Runs the work on an executor, such as one of virtual threads. A task that it refuses, or runs in the caller, is
+     * offered again a second later. One that is still queued when its lease is recalled does nothing.
+     */
     public Controller work(Work value, Executor on) {
         executor = Objects.requireNonNull(on);
         return work(value);

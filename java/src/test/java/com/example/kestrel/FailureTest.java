@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -49,6 +50,7 @@ final class FailureTest {
     private SocketChannel connection;
     private BufferedReader requests;
     private Session session;
+    private volatile Executor executor = threads;
 
     @AfterEach
     void stop() throws IOException {
@@ -141,6 +143,23 @@ final class FailureTest {
         assertEquals("42", new String(grant("null").value(), UTF_8));
     }
 
+    @Test
+    void workThatAnExecutorHasNoThreadForHoldsUpNoRecall(@TempDir Path folder) throws Exception {
+        var queued = new LinkedBlockingQueue<Runnable>();
+        executor = task -> {
+            executor = queued::add;
+            task.run();
+        };
+        open(folder);
+        send("{'event': 'deadline', 'until_us': " + Long.MAX_VALUE + "}");
+        send("{'event': 'granted', 'leases': [{'key': 'home/a', 'fence': 7, 'bundle': '', 'value': ''}]}");
+        Runnable late = queued.take();
+        send("{'event': 'recalled', 'key': 'home/a', 'fence': 7}");
+        expect("finished");
+        late.run();
+        assertTrue(worked.isEmpty());
+    }
+
     /** Throws as Kotlin's code can. Work and its thread do so only once. */
     @SuppressWarnings("unchecked")
     private <E extends Throwable> boolean reach(String place) throws E {
@@ -165,7 +184,7 @@ final class FailureTest {
             worked.add(lease);
         }, task -> {
             reach("thread");
-            threads.execute(task);
+            executor.execute(task);
         });
         var opening = CompletableFuture.supplyAsync(() -> new Client(socket).open(controller), threads);
         answerOpen();
