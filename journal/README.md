@@ -119,6 +119,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Controllers in other languages: a sidecar](sidecar.md): Python and Java behind the Go client.
 - [One leader](one-leader.md): an election that leaves time to stop.
 - [Stopping a program when `hold` cannot](guarding-programs.md): the guard process.
+- [One rule for the threads of the Python and Java libraries](threads-of-the-libraries.md): what an exception may cost.
 - [The feed](feed.md): history on disk, and cursors across homes.
 - [HTTP/JSON from the gRPC services](http-json.md): one schema for both.
 - [Quotas, viewers and the audit trail](quotas.md): sharing a cluster among teams.

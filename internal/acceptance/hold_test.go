@@ -197,7 +197,9 @@ func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 			c.signal(syscall.SIGSTOP)
 			heir.event("granted")
 			for _, worker := range c.workers {
-				require.NoError(u, errors.Join(worker.Terminate(), worker.Resume()))
+				group, err := syscall.Getpgid(int(worker.Pid))
+				require.NoError(u, err)
+				require.NoError(u, errors.Join(syscall.Kill(-group, syscall.SIGTERM), syscall.Kill(-group, syscall.SIGCONT)))
 			}
 			u.kestrel(1, "get", u.key).exits(0)
 			require.Zero(u, c.working(true))
