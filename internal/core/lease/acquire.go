@@ -185,7 +185,7 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 			s.put(r, m.Value)
 		}
 		r.together = how == passed
-		s.joinRecall(r)
+		s.join(r)
 		if how == acquired {
 			result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 		}

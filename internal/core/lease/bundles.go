@@ -140,8 +140,21 @@ func (s *State) arrived(lot []*record) {
 	s.keepPool(lot)
 	for _, r := range lot {
 		r.together = len(lot) > 1 && r.held() && s.has(bundleLots)
+		if s.has(joinersShareLots) && r.held() && r.owner.recalled > 0 {
+			s.joinRecall(r)
+		}
 		s.heedRequests(r)
 	}
+}
+
+// join follows the grant of a record that its owner has asked for. If that adds it to an inherited lot, it fails back
+// with the lot, and does not draw the lot to the heir.
+func (s *State) join(r *record) {
+	owed := func(mate *record) bool { return mate.inherited && mate.origin != "" && mate.owner.session == r.owner.session }
+	if i := slices.IndexFunc(r.mates(), owed); i >= 0 && s.has(joinersShareLots) {
+		s.reindex(r, func() { r.origin = r.mates()[i].origin })
+	}
+	s.joinRecall(r)
 }
 
 // joinRecall follows the grant of a record that its owner has added to a lot. The owner may not know

@@ -23,7 +23,7 @@ func (s *State) grantLabelled(r *record, to claim, how way, label string) {
 	}
 	if s.grant(r, to, how); to.acquire != 0 && s.has(fullCancels) {
 		r.provisional, r.before = true, compact(before)
-		s.joinRecall(r)
+		s.join(r)
 	}
 }
 

@@ -125,6 +125,8 @@ const (
 	successorsStay
 	// A lot counts as inherited if any of it is.
 	grownLotsStayInherited
+	// A record that joins a lot, however it comes, shares its recall and its failback.
+	joinersShareLots
 	// A record that is released alone leaves its bundle, even if it has a waiter.
 	releasesLeaveBundles
 	// A followed home's events have their records' heritage, and it marks the changes of labels that come with no event.

@@ -112,3 +112,25 @@ func TestACancelAfterTheEndOfItsLeaseLeavesTheBundleInOnePool(t *testing.T) {
 		})
 	}
 }
+
+func TestARecordThatAnHeirAddsFailsBackWithItsBundle(t *testing.T) {
+	c := chainCell(t)
+	c.all(standBy(3, 10), standBy(4, 10))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(3)})
+	c.ok(createBundle(3, "chain", "h/4"))
+	c.command(&wire.Command{Expire: c.expiry(3), Deal: deal(4)})
+	c.ok(standBy(29, 0))
+	require.Empty(t, c.PlanRecalls(10, anyone, anyone), "the first heir is back")
+	c.ok(standBy(27, 0))
+	require.Len(t, c.PlanRecalls(10, anyone, anyone), 4)
+}
+
+func TestARecordThatIsHandedIntoARecalledBundleLeavesWithIt(t *testing.T) {
+	c := chainCell(t)
+	c.expect(wire.Code_QUEUED, request(4, "h/1"))
+	c.ok(createBundle(2, "chain", "h/4"))
+	c.ok(release(2, &wire.Release{Key: "h/4", Fence: c.read("h/4").Fence, To: "b"}))
+	require.True(t, c.records["h/4"].recalled)
+	c.letGo("h/1", "h/2", "h/3", "h/4")
+	require.Equal(t, []string{"e@site", "e@site"}, c.owners("h/1", "h/4"))
+}
