@@ -61,7 +61,7 @@ type Controller struct {
 	Pulse func(context.Context)
 	// Asking, if set, is called with an acquire's context before each of its requests, which waits for it. A session that
 	// acts for another program gives that the receipt, for [Client.Cancel] if this process dies. Each replaces the call's last.
-	Asking func(ctx context.Context, receipt string)
+	Asking func(ctx context.Context, receipt Receipt)
 }
 
 // Event is a change to one lease.

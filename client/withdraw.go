@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,8 +12,12 @@ import (
 // finishPeriod is how often a withdrawal looks whether the controller has finished.
 const finishPeriod = 5 * time.Millisecond
 
-// receiptForm has the session's token, the request's ID and date, and the key.
-const receiptForm = "%s %d %d %q"
+// Receipt names one request of an acquire. Keep it secret, as it has the session's token.
+type Receipt struct {
+	Session, Key string
+	// Renewal is the sequence of the session's next renewal when the request was made.
+	Request, Renewal uint64
+}
 
 // acquireName is what the cancel of an acquire must say.
 type acquireName struct{ id, date uint64 }
@@ -85,26 +87,18 @@ func (w *waiter) announce(key string) {
 	w.nextID = newRequestID()
 	if s := w.session; s.controller.Asking != nil {
 		s.mu.Lock()
-		receipt := fmt.Sprintf(receiptForm, s.token, w.nextID, s.renewals.last+1, key)
+		receipt := Receipt{s.token, key, w.nextID, s.renewals.last + 1}
 		s.unlock()
 		s.controller.Asking(w.ctx, receipt)
 	}
 }
 
 // Cancel undoes an acquire that another process with this identity has left unanswered, given the receipt from
-// [Controller.Asking]. The record then does not pass to that session's pool, or fail back. It tries for as long as ctx lasts.
-func (c *Client) Cancel(ctx context.Context, receipt string) error {
-	request := &kestrelv1.CancelRequest{}
-	if _, err := fmt.Sscanf(receipt, receiptForm, &request.Session, &request.RequestId, &request.Renewal, &request.Key); err != nil {
-		return failf(ErrInvalid, "that is no receipt of an acquire: %v", err)
-	}
-	for {
-		err := c.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
-			_, err := api.Cancel(ctx, request)
-			return err
-		})
-		if !passing(err) && !errors.Is(err, ErrUnknown) || !sleep.For(ctx, retryPause) {
-			return err
-		}
-	}
+// [Controller.Asking]. The record then does not pass to that session's pool, or fail back.
+func (c *Client) Cancel(ctx context.Context, receipt Receipt) error {
+	request := &kestrelv1.CancelRequest{Session: receipt.Session, Key: receipt.Key, RequestId: receipt.Request, Renewal: receipt.Renewal}
+	return c.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		_, err := api.Cancel(ctx, request)
+		return err
+	})
 }

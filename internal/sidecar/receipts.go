@@ -2,8 +2,13 @@ package sidecar
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // A sidecar that dies cannot cancel the acquires that it has under way, and their records could come to the
@@ -12,11 +17,15 @@ import (
 // cancelPatience is how long a session waits to open for those cancels. A cell that is down must not keep it from the others.
 const cancelPatience = 3 * time.Second
 
+// receiptForm has the session, the key, the request and the renewal.
+const receiptForm = "%s %q %d %d"
+
 // callKey is that of a call's ID in its context.
 type callKey struct{}
 
 // giveReceipt returns once the receipt is in the socket, where it outlasts the sidecar.
-func (c *connection) giveReceipt(ctx context.Context, receipt string) {
+func (c *connection) giveReceipt(ctx context.Context, r client.Receipt) {
+	receipt := fmt.Sprintf(receiptForm, r.Session, r.Key, r.Request, r.Renewal)
 	c.out.send(object{"event": "asking", "call": ctx.Value(callKey{}), "receipt": receipt})
 	c.out.flush()
 }
@@ -29,8 +38,7 @@ func (c *connection) cancelUnanswered(receipts []string) <-chan struct{} {
 		var cancels sync.WaitGroup
 		defer cancels.Wait()
 		for _, receipt := range receipts {
-			// It fails only if no later attempt could do better, or with the connection.
-			cancels.Go(func() { _ = c.Client.Cancel(c.life, receipt) })
+			cancels.Go(func() { c.insistOnCancel(receipt) })
 		}
 	})
 	select {
@@ -38,6 +46,21 @@ func (c *connection) cancelUnanswered(receipts []string) <-chan struct{} {
 	case <-time.After(cancelPatience):
 	}
 	return over
+}
+
+// insistOnCancel gives up only if no later attempt could do better, or with the connection.
+func (c *connection) insistOnCancel(receipt string) {
+	var r client.Receipt
+	if _, err := fmt.Sscanf(receipt, receiptForm, &r.Session, &r.Key, &r.Request, &r.Renewal); err != nil {
+		return
+	}
+	for {
+		err := c.Client.Cancel(c.life, r)
+		passing := errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrDenied)
+		if !passing || !sleep.For(c.life, scanPeriod) {
+			return
+		}
+	}
 }
 
 // confirmCancels lets the program forget its receipts.
