@@ -73,7 +73,8 @@ func TestSessionsThroughFaults(t *testing.T) {
 	paused := func() bool {
 		state, err := exec.Command("ps", "-o", "stat=", "-p", fmt.Sprint(printed["pid"])).Output()
 		require.NoError(t, err)
-		return bytes.Contains(state, []byte("T"))
+		// A stopped process that is also pinned shows as "t".
+		return bytes.ContainsAny(state, "Tt")
 	}
 	u.Sites[0].Pause()
 	u.Sites[1].Pause()

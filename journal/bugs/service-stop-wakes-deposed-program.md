@@ -14,3 +14,5 @@
 | Advise `KillMode=mixed` | It is not the default |
 
 **What is left.** The kernel lets the guard trace no process that has another tracer or, unless the guard is root, another user. macOS has no such stop. There a stranger's SIGCONT still gives up to 20 ms.
+
+`ps` shows a pinned process as `t`, not `T`. `TestSessionsThroughFaults` now takes either for a pause, and demands neither after the resume.
