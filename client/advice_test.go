@@ -13,8 +13,8 @@ import (
 )
 
 // playAmong is play where some addresses are other names of the two nodes, and any further one is down.
-func playAmong(t *testing.T, listed []string, names map[string]string, script func(*scene)) {
-	playThrough(t, client.Controller{}, listed, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+func playAmong(t *testing.T, ttl time.Duration, listed []string, names map[string]string, script func(*scene)) {
+	playThrough(t, client.Controller{TTL: ttl}, listed, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
 		if names[addr] == "" {
 			return nil, syscall.ECONNREFUSED
 		}
@@ -24,7 +24,7 @@ func playAmong(t *testing.T, listed []string, names map[string]string, script fu
 
 func TestASecondListedAddressDoesNotHideWhatNodesAdvise(t *testing.T) {
 	for _, advice := range []*kestrelv1.RenewResponse{{MoveTo: []string{"b:1"}}, {Neighbours: []string{"b:1"}}} {
-		playAmong(t, []string{"a:1", "down:1"}, map[string]string{"a:1": "a:1", "b:1": "b:1"}, func(s *scene) {
+		playAmong(t, 0, []string{"a:1", "down:1"}, map[string]string{"a:1": "a:1", "b:1": "b:1"}, func(s *scene) {
 			s.a.say(advice)
 			s.a.server.Stop()
 			time.Sleep(time.Second)
@@ -62,14 +62,16 @@ func TestASessionWhoseRefugeDiesGoesToAnotherThatItKnowsOf(t *testing.T) {
 	}
 }
 
-func TestADismissedSessionThatFindsNoNodeSaysThatItCannotWrite(t *testing.T) {
-	playAmong(t, []string{"a:1"}, map[string]string{"a:1": "a:1"}, func(s *scene) {
-		s.a.locked(func() { s.a.openTakes = 3 * time.Second })
-		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"down:1"}})
-		time.Sleep(time.Second)
-		var last *kestrelv1.RenewRequest
-		s.a.locked(func() { last, s.a.openTakes = s.a.lastAlone, 0 })
-		time.Sleep(3 * time.Second)
-		s.holds(last.GetStalled(), "its renewal was %v", last)
-	})
+func TestADismissedSessionEarnsMoreTimeOnlyIfItsTTLIsShort(t *testing.T) {
+	for ttl, stalled := range map[time.Duration]bool{3 * time.Second: false, 10 * time.Second: true} {
+		playAmong(t, ttl, []string{"a:1"}, map[string]string{"a:1": "a:1"}, func(s *scene) {
+			s.a.locked(func() { s.a.openTakes = 3 * time.Second })
+			s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"down:1"}})
+			time.Sleep(time.Second)
+			var last *kestrelv1.RenewRequest
+			s.a.locked(func() { last, s.a.openTakes = s.a.lastAlone, 0 })
+			time.Sleep(3 * time.Second)
+			s.holds(last != nil && last.Stalled == stalled, "with a TTL of %v its renewal was %v", ttl, last)
+		})
+	}
 }

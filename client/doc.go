@@ -30,7 +30,7 @@
 // one that the owner itself releases after the recall.
 //
 // A record that is passed to a dead waiter or successor keeps its pool, label and failback: they
-// change only once the grant has been delivered.
+// change only once the grant has been delivered. One that was in no pool does join that controller's.
 //
 // # Bundles and heirs
 //

@@ -18,10 +18,11 @@ const answerHeadStart = 300 * time.Millisecond
 func (s *Session) move(from *link, moveTo []string) *link {
 	s.mu.Lock()
 	ctx, cancel := context.WithDeadline(s.life, from.answeredAt.Add(moveTime))
-	dismissed := from.dismissed
+	// A TTL that outlasts the node's stop and a move needs no more time, and has no room for any in the 15 s.
+	stalled := from.dismissed && s.controller.TTL > lingerTime+moveTime
 	s.unlock()
 	defer cancel()
-	go s.renewAlone(ctx, dismissed, from.node, from.guestOf)
+	go s.renewAlone(ctx, stalled, from.node, from.guestOf)
 	l := s.reconnect(from.node, moveTo)
 	switch {
 	case l == nil:
@@ -34,13 +35,13 @@ func (s *Session) move(from *link, moveTo []string) *link {
 }
 
 // renewAlone renews without a stream, with each node that is not nil and has answered the last time.
-// A session that has been dismissed writes nothing, so it says so. Or the stopping node would earn it more time without writes.
-func (s *Session) renewAlone(ctx context.Context, dismissed bool, nodes ...*node) {
+// With stalled it admits that it writes nothing meanwhile, and so earns no new permit.
+func (s *Session) renewAlone(ctx context.Context, stalled bool, nodes ...*node) {
 	awaited := make([]atomic.Bool, len(nodes))
 	for sleep.For(ctx, limits.RenewalPeriod) && s.awaitPulse(ctx) {
 		s.mu.Lock()
 		request := s.renewal(s.renewals.next(), true)
-		request.Stalled = request.Stalled || dismissed
+		request.Stalled = request.Stalled || stalled
 		s.unlock()
 		for i, n := range nodes {
 			if n != nil && !awaited[i].Swap(true) {

@@ -131,7 +131,12 @@ func (s *State) keepDrain(drain *wire.Drain) *wire.Result {
 	kept = append(kept, &wire.Drain{Controller: strings.Clone(drain.Controller), Site: strings.Clone(drain.Site), Undo: drain.Undo})
 	var needed []*wire.Drain
 	for _, each := range kept {
-		if !each.Undo || slices.ContainsFunc(needed, func(earlier *wire.Drain) bool { return !earlier.Undo && scopeOf(each).meets(scopeOf(earlier)) }) {
+		reach := scopeOf(each)
+		if reach.name != "" && s.has(drainsByOwnSite) {
+			// A session that is listed at one site may be another's.
+			reach.site = ""
+		}
+		if !each.Undo || slices.ContainsFunc(needed, func(earlier *wire.Drain) bool { return !earlier.Undo && reach.meets(scopeOf(earlier)) }) {
 			needed = append(needed, each)
 		}
 	}

@@ -107,3 +107,11 @@ func TestAControllersOwnAcquireDoesNotStopItsFailback(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionIsUndrainedByTheNameUnderWhichItIsListed(t *testing.T) {
+	c := newCell(t)
+	c.order(&wire.Drain{Controller: "b@site"})
+	c.ok(awayStandby(1))
+	c.order(&wire.Drain{Controller: "b@neighbour", Undo: true})
+	require.False(t, c.sessions[1].Draining)
+}

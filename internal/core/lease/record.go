@@ -314,7 +314,7 @@ func (s *State) vacate(r *record, toPool bool) {
 			// Without this waiter the record would be free.
 			r.before = compact(&wire.Before{Bundle: r.before.GetBundle()})
 			if r.unheard != nil {
-				s.reindex(r, func() { r.unheard = nil })
+				r.unheard = &wire.Before{Bundle: r.unheard.Bundle}
 			}
 		}
 		s.heedRequests(r)

@@ -21,12 +21,12 @@ func (r *record) standing() *wire.Before {
 	return &wire.Before{Pool: r.pool, Bundle: r.bundle, Origin: r.origin, Acquired: r.originAcquire()}
 }
 
-// push is called with the function that starts a pushed lease, which is unheard if the record has lost anything by it.
+// push is called with the function that starts a pushed lease, which is unheard if there is anything to put back.
 func (s *State) push(r *record, start func()) {
 	was := r.standing()
 	start()
-	lost := func(old, now string) bool { return old != "" && old != now }
-	if s.has(unheardGrants) && (lost(was.Pool, r.pool) || lost(was.Bundle, r.bundle) || lost(was.Origin, r.origin)) {
+	changed := cmp.Or(was.Pool, r.pool) != r.pool || was.Bundle != r.bundle || was.Origin != r.origin
+	if changed && s.has(unheardGrants) {
 		s.reindex(r, func() { r.unheard = was })
 	}
 }
@@ -74,10 +74,12 @@ func (s *State) putBack(r *record) {
 		}
 	}
 	s.reindex(r, func() {
-		r.pool, r.origin, r.acquired = pool, was.Origin, was.Acquired
-		// Nothing is left for a cancel or a decline to undo.
-		r.unheard, r.formerPool, r.owner.acquire = nil, nil, 0
-		r.commit()
+		r.pool, r.origin, r.acquired, r.unheard = pool, was.Origin, was.Acquired, nil
+		if pool == was.Pool {
+			// Nothing is left for a cancel or a decline to undo.
+			r.formerPool, r.owner.acquire = nil, 0
+			r.commit()
+		}
 	})
 	if r.bundle != was.Bundle {
 		s.regather(r, func() { s.setBundle(r, was.Bundle) })

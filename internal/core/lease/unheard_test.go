@@ -122,3 +122,24 @@ func TestAnUnheardBundleStaysInOnePoolThroughACancel(t *testing.T) {
 		c.chainHasOneHeir("pool")
 	}
 }
+
+func TestADeadWaiterAddsNoLabelAndNoFailback(t *testing.T) {
+	c, queued := newCell(t), acquire(3, "h/1")
+	queued.GetAcquire().Bundle = "other"
+	c.take(2, "h/1")
+	c.expect(wire.Code_QUEUED, queued)
+	c.expires(2)
+	c.expires(3)
+	require.Empty(t, c.read("h/1").Bundle+c.records["h/1"].origin)
+}
+
+func TestACancelFreesARecordThatAnUnheardGrantPutInAPool(t *testing.T) {
+	c, queued := newCell(t), inPool("tools", acquire(4, "h/1"))
+	queued.GetAcquire().Bundle = "other"
+	c.ok(inPool("", createBundle(2, "chain", "h/1")))
+	c.expect(wire.Code_QUEUED, queued)
+	c.ok(release(2, &wire.Release{Key: "h/1", Fence: 1, To: "e"}))
+	c.expires(4)
+	c.ok(cancel(4, "h/1", queued.Id))
+	require.Equal(t, []string{"", "chain"}, []string{c.read("h/1").Pool, c.read("h/1").Bundle})
+}
