@@ -7,4 +7,4 @@
 - **By reading,** watches, puts and acquires get the same answer, so `leader.Run` and `hold --wait` end where they should wait.
 - **Fix:** only the root's answer makes a home unknown. Without it the request is refused, so the exceptions for releases, cancels and moves are gone.
 - **Cost:** while the root is out of reach, a mistyped home is refused, and not called invalid.
-- **Test:** `TestOnlyTheRootCallsAHomeUnknown`. `TestANodeThatMayHaveMissedAHomeLetsASessionAskAgainToLeaveIt` now demands the refusal without a session too.
+- **Test:** `TestOnlyTheRootCallsAHomeUnknown`. `TestANodeThatMayHaveMissedAHomeLetsASessionAskAgainToLeaveIt` now demands the refusal without a session too, and so does `TestRecordsNeedNoParent`.

@@ -185,7 +185,7 @@ func TestRecordsNeedNoParent(t *testing.T) {
 	o.Expect(0, "root quorum has no leader", "status")
 	o.Expect(0, "No leader in the region quorum of r0", "status")
 	o.write("r0-s0")()
-	o.Expect(2, "unknown home", "get", "nowhere/key")
+	o.Expect(4, "cannot find home", "get", "nowhere/key")
 	o.Expect(4, "root", "admin", "add-home", "late", "r0", "--timeout", "2s")
 }
 
