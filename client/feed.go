@@ -26,12 +26,16 @@ type FeedBatch struct {
 	Kind           FeedKind
 	Home, Position string
 	Changes        []Change
+	// For [FeedProgress]: records whose pool or bundle has changed with no change of owner, without their values.
+	Relabelled []Record
 	// For [FeedStatus]: how many homes are not known to be current, and the first 100 of them that cannot be read now.
 	// "*" stands for homes that may have been added.
 	Behind      int
 	Unreachable []string
 	// AsOf is set in a status with no home behind. The batches before it have every write that was acknowledged by then.
 	AsOf time.Time
+	// CaughtUp is set in a status that follows every write from before the feed began, even if homes are behind again.
+	CaughtUp bool
 
 	message *kestrelv1.FeedBatch
 }
@@ -50,7 +54,7 @@ const (
 	FeedSynced FeedKind = "synced"
 	// FeedChanges is all that one write, batch or creation did under the prefix, or one change of owner.
 	FeedChanges FeedKind = "changes"
-	// FeedProgress only moves the position, past changes outside the prefix.
+	// FeedProgress has no changes. It moves the position past some outside the prefix, or past relabelled records.
 	FeedProgress FeedKind = "progress"
 	// FeedStatus is of no home. One comes first, and another whenever it would differ. Within [FeedCurrentFor]
 	// of the last moment that the feed can vouch for, one says that homes are behind, whatever the cause.
@@ -71,7 +75,7 @@ type FeedOption func(*feed)
 // FromNow gives an empty snapshot to the homes that exist now and are not in the cursor.
 func FromNow() FeedOption { return func(f *feed) { f.request.FromNow = true } }
 
-// EveryStatus also yields the statuses that differ only in AsOf, about two a second. It is for a consumer that passes the
+// EveryStatus also yields the statuses that differ only in AsOf or CaughtUp, about two a second. It is for a consumer that passes the
 // batches on, and must judge for itself whether they are current where they arrive.
 func EveryStatus() FeedOption { return func(f *feed) { f.everyStatus = true } }
 
@@ -138,7 +142,7 @@ func (f *feed) consume(pages <-chan feedPage, ended <-chan error) {
 
 // checkCurrent yields a status if the last has run out. Like those below, it reports whether the consumer wants more.
 func (f *feed) checkCurrent() bool {
-	return f.asOf.IsZero() || currentLeft(f.asOf) > 0 || f.deliverStatus(FeedBatch{Kind: FeedStatus}, f.asOf)
+	return f.asOf.IsZero() || currentLeft(f.asOf) > 0 || f.deliverStatus(FeedBatch{Kind: FeedStatus, CaughtUp: true}, f.asOf)
 }
 
 func (f *feed) deliver(batch *kestrelv1.FeedBatch, asOf clock.Instant) bool {
@@ -147,7 +151,11 @@ func (f *feed) deliver(batch *kestrelv1.FeedBatch, asOf clock.Instant) bool {
 		public.message = batch
 	}
 	if public.Kind == FeedStatus {
+		public.CaughtUp = batch.CaughtUp || batch.Behind == 0
 		return f.deliverStatus(public, asOf)
+	}
+	for _, record := range batch.Relabelled {
+		public.Relabelled = append(public.Relabelled, recordOf(record))
 	}
 	for _, change := range batch.Changes {
 		public.Changes = append(public.Changes, changeOf(change))

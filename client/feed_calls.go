@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,8 @@ const (
 	// so long. No node may do better, so that doubles likewise.
 	feedTrouble    = 4 * time.Second
 	maxFeedTrouble = 32 * time.Second
+	// A node takes up to so long to find that it cannot read a home. Until then the last node's word stands.
+	feedVerdictMs = 6000
 )
 
 // feedCalls reads a feed from one node after another.
@@ -34,6 +37,8 @@ type feedCalls struct {
 
 	silence, trouble time.Duration
 	giveUp           time.Time
+	// unreachable is that of the last status.
+	unreachable []string
 }
 
 // feedPage is one response. If it has a status, asOf is the moment for which that vouches.
@@ -123,6 +128,10 @@ func (c *feedCall) take(batches []*kestrelv1.FeedBatch) feedPage {
 		if batch.Kind == kestrelv1.FeedBatch_STATUS {
 			page.asOf = c.clock.date(batch)
 			c.takeStatus(batch, currentLeft(page.asOf) <= 0)
+			if len(batch.Unreachable) == 0 && batch.MadeMs > 0 && batch.MadeMs < feedVerdictMs && int(batch.Behind) >= len(c.unreachable) {
+				batch.Unreachable = c.unreachable
+			}
+			c.unreachable = slices.Clone(batch.Unreachable)
 		} else {
 			c.request.Cursor[batch.Home] = batch.Position
 		}

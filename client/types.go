@@ -132,8 +132,6 @@ type Change struct {
 	// Revision is where a later watch resumes.
 	Revision uint64
 	Record   Record
-	// Relabelled marks an [OwnerChanged] of a feed in which only the pool or the bundle has changed. It repeats the last revision.
-	Relabelled bool
 }
 
 // ChangeKind says what happened to a record.

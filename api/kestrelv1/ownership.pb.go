@@ -243,7 +243,7 @@ const (
 	FeedBatch_SNAPSHOT FeedBatch_Kind = 1
 	// The last part of the snapshot. After it and after each later batch, the consumer has the home as it was at one moment.
 	FeedBatch_SYNCED FeedBatch_Kind = 2
-	// Only the position has moved, past changes outside the prefix.
+	// The position has moved, past changes outside the prefix or past relabelled records.
 	FeedBatch_PROGRESS FeedBatch_Kind = 3
 	// Of no home. One comes twice a second, and as soon as every home has caught up.
 	FeedBatch_STATUS FeedBatch_Kind = 4
@@ -3674,7 +3674,7 @@ type Change struct {
 	Kind     Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.v1.Change_Kind" json:"kind,omitempty"`
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Record   *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
-	// For an OWNER of a feed: only the record's pool, bundle or heritage has changed. That takes no revision, so the last one repeats.
+	// For a backup's OWNER: only the record's pool, bundle or heritage has changed. That takes no revision, so the last one repeats.
 	Relabelled bool `protobuf:"varint,4,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
 	// For a backup, with an OWNER and with a record of a snapshot. Changes that were made in an older format than 0.7.0's have none.
 	Heritage      *Heritage `protobuf:"bytes,5,opt,name=heritage,proto3" json:"heritage,omitempty"`
@@ -3891,7 +3891,11 @@ type FeedBatch struct {
 	// For the first STATUS of a call with from_now: the homes that existed then.
 	FromNowHomes []string `protobuf:"bytes,9,rep,name=from_now_homes,json=fromNowHomes,proto3" json:"from_now_homes,omitempty"`
 	// For a backup: the region of the home's cell, once in each call and after each change.
-	Region        string `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
+	// For PROGRESS: records whose pool or bundle has changed with no change of owner, without their values.
+	Relabelled []*Record `protobuf:"bytes,11,rep,name=relabelled,proto3" json:"relabelled,omitempty"`
+	// For STATUS: the call has sent every write that was acknowledged before it began, though homes may be behind again.
+	CaughtUp      bool `protobuf:"varint,12,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3994,6 +3998,20 @@ func (x *FeedBatch) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *FeedBatch) GetRelabelled() []*Record {
+	if x != nil {
+		return x.Relabelled
+	}
+	return nil
+}
+
+func (x *FeedBatch) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
 }
 
 // Heritage is what a restore needs to know of a record, beyond what its readers see. Both are as in BackupRecord.
@@ -4821,7 +4839,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
 	"\fFeedResponse\x12/\n" +
-	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\x8a\x03\n" +
+	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\xdb\x03\n" +
 	"\tFeedBatch\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.kestrel.v1.FeedBatch.KindR\x04kind\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1a\n" +
@@ -4833,7 +4851,11 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06age_ms\x18\b \x01(\rR\x05ageMs\x12$\n" +
 	"\x0efrom_now_homes\x18\t \x03(\tR\ffromNowHomes\x12\x16\n" +
 	"\x06region\x18\n" +
-	" \x01(\tR\x06region\"G\n" +
+	" \x01(\tR\x06region\x122\n" +
+	"\n" +
+	"relabelled\x18\v \x03(\v2\x12.kestrel.v1.RecordR\n" +
+	"relabelled\x12\x1b\n" +
+	"\tcaught_up\x18\f \x01(\bR\bcaughtUp\"G\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGES\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01\x12\n" +
@@ -5003,51 +5025,52 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	48, // 31: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
 	3,  // 32: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
 	45, // 33: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
-	6,  // 34: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	8,  // 35: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	8,  // 36: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	11, // 37: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	15, // 38: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	17, // 39: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	20, // 40: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	22, // 41: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	24, // 42: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	26, // 43: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	28, // 44: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	31, // 45: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	33, // 46: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	38, // 47: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	40, // 48: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	43, // 49: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	46, // 50: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	50, // 51: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	52, // 52: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	54, // 53: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	7,  // 54: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	9,  // 55: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	9,  // 56: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	12, // 57: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	16, // 58: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	19, // 59: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	21, // 60: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	23, // 61: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	25, // 62: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	27, // 63: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	29, // 64: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	32, // 65: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	35, // 66: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	39, // 67: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	42, // 68: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	44, // 69: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	47, // 70: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	51, // 71: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	53, // 72: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	55, // 73: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	54, // [54:74] is the sub-list for method output_type
-	34, // [34:54] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	37, // 34: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
+	6,  // 35: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	8,  // 36: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	8,  // 37: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	11, // 38: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	15, // 39: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	17, // 40: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	20, // 41: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	22, // 42: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	24, // 43: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	26, // 44: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	28, // 45: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	31, // 46: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	33, // 47: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	38, // 48: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	40, // 49: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	43, // 50: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	46, // 51: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	50, // 52: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	52, // 53: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	54, // 54: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	7,  // 55: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	9,  // 56: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	9,  // 57: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	12, // 58: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	16, // 59: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	19, // 60: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	21, // 61: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	23, // 62: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	25, // 63: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	27, // 64: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	29, // 65: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	32, // 66: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	35, // 67: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	39, // 68: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	42, // 69: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	44, // 70: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	47, // 71: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	51, // 72: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	53, // 73: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	55, // 74: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	55, // [55:75] is the sub-list for method output_type
+	35, // [35:55] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }

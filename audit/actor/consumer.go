@@ -14,15 +14,14 @@ import (
 type Consumer struct {
 	Reader
 	// name is empty unless each home's changes are recorded, as a watch's are.
-	name   string
-	cursor client.Cursor
-	// records has each one as of its last change, without the value.
-	records map[string]client.Record
+	name     string
+	cursor   client.Cursor
+	versions map[string]uint64
 }
 
 // NewConsumer returns one that starts with the snapshot.
 func NewConsumer(reader Reader, recorded bool) *Consumer {
-	c := &Consumer{Reader: reader, cursor: client.Cursor{}, records: map[string]client.Record{}}
+	c := &Consumer{Reader: reader, cursor: client.Cursor{}, versions: map[string]uint64{}}
 	if recorded {
 		c.name = reader.Log.Unique()
 	}
@@ -51,22 +50,16 @@ func (c *Consumer) Read(ctx context.Context, spell time.Duration) bool {
 func (c *Consumer) apply(batch client.FeedBatch) {
 	for _, change := range batch.Changes {
 		key, version := change.Record.Key, change.Record.Version
-		before, known := c.records[key]
-		want := before.Version
+		want, known := c.versions[key]
 		if change.Kind != client.OwnerChanged {
 			want++
 		}
 		if version != want && (known || batch.Kind == client.FeedChanges) {
 			c.Log.Note(record.Entry{Kind: record.Failure, Detail: "feed-follows", Error: fmt.Sprintf("the %s of %s at revision %d has version %d, not %d", change.Kind, key, change.Revision, version, want)})
 		}
-		after := change.Record
-		if change.Relabelled && (after.Owner != before.Owner || after.Fence != before.Fence) {
-			c.Log.Note(record.Entry{Kind: record.Failure, Detail: "feed-follows", Error: fmt.Sprintf("a relabelling of %s at revision %d changes its lease", key, change.Revision)})
-		}
-		after.Value = nil
-		c.records[key] = after
+		c.versions[key] = version
 		if change.Kind == client.Deleted {
-			delete(c.records, key)
+			delete(c.versions, key)
 		}
 	}
 }
@@ -79,7 +72,7 @@ func (c *Consumer) record(batch client.FeedBatch) {
 	for _, change := range batch.Changes {
 		e := record.Entry{Kind: record.Change, Watch: watch, Batch: id, Detail: string(change.Kind), Revision: change.Revision}
 		describe(&e, change.Record)
-		if _, class := record.Split(e.Key); class != record.Tenant && batch.Kind == client.FeedChanges && !change.Relabelled {
+		if _, class := record.Split(e.Key); class != record.Tenant && batch.Kind == client.FeedChanges {
 			c.Log.Note(e)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -60,12 +59,12 @@ func startFollowing(ctx context.Context, c *connection, path string) error {
 		return usagef("%w", err)
 	}
 	defer changes.Close()
-	cursor, homes := client.Cursor{}, 0
-	for batch, err := range c.Feed(ctx, "", nil, client.FromNow(), client.ForBackup()) {
+	cursor, homes, giveUp := client.Cursor{}, 0, time.Now().Add(c.timeout)
+	for batch, err := range c.Feed(ctx, "", nil, client.FromNow(), client.ForBackup(), client.EveryStatus()) {
 		if err != nil {
 			return err
 		}
-		if len(batch.Unreachable) > 0 {
+		if len(batch.Unreachable) > 0 && time.Now().After(giveUp) {
 			return fmt.Errorf("%w: home %s cannot be read", client.ErrRefused, batch.Unreachable[0])
 		}
 		cursor.Advance(batch)
@@ -112,24 +111,11 @@ func openWithChanges(path string, options *restoreOptions) (*backupfile.File, er
 		return base, err
 	}
 	defer base.Close()
-	scratch, err := os.MkdirTemp("", "kestrel-restore-")
-	if err != nil {
-		return nil, err
-	}
-	// The merged file lasts for as long as it is open.
-	defer os.RemoveAll(scratch)
-	merged, merge := filepath.Join(scratch, "merged"), base.Merge
-	if options.partialChanges {
-		merge = base.MergeWhatIsWhole
-	}
-	if err := merge(path+backupfile.ChangesSuffix, merged); errors.Is(err, backupfile.ErrPartial) {
+	file, err := base.Merge(path+backupfile.ChangesSuffix, options.partialChanges)
+	if errors.Is(err, backupfile.ErrPartial) {
 		return nil, usagef("%w (--partial-changes restores those that are left)", err)
 	} else if err != nil {
 		return nil, usagef("%w (--without-changes restores the backup as it was first taken)", err)
-	}
-	file, err := openBackup(merged)
-	if err != nil {
-		return nil, err
 	}
 	// The changes may grow between two tries. It is the same restore even so, and each home's edition says whether that has changed.
 	file.Source = base.Source

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +21,7 @@ type savedStatus struct {
 	homes     int
 	savedAsOf time.Time
 	expiry    *time.Timer
-	printed   *client.FeedBatch
+	printed   client.FeedBatch
 }
 
 func newSavedStatus(show func(client.FeedBatch)) *savedStatus {
@@ -75,8 +74,8 @@ func (s *savedStatus) show() {
 	if status.Behind == 0 && time.Since(s.savedAsOf) >= client.FeedCurrentFor {
 		status.Behind = max(s.homes, 1)
 	}
-	if s.printed == nil || s.printed.Behind != status.Behind || !slices.Equal(s.printed.Unreachable, status.Unreachable) {
-		s.printed = &status
+	if !sameStatus(status, s.printed) {
+		s.printed = status
 		s.print(status)
 	}
 }

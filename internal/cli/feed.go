@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,8 +23,12 @@ import (
 	"example.com/kestrel/internal/shared/sleep"
 )
 
-// savePeriod is how often a command that follows a feed saves how far it has got.
-const savePeriod = 500 * time.Millisecond
+const (
+	// savePeriod is how often a command that follows a feed saves how far it has got.
+	savePeriod = 500 * time.Millisecond
+	// With --once, a feed that has caught up waits for so many statuses to end on one with no home behind. On a slow link none comes.
+	onceStatuses = 10
+)
 
 func init() { commands = append(commands, feedCommand) }
 
@@ -33,10 +40,10 @@ func feedCommand() *cobra.Command {
   kestrel feed '*/radios/' --from-now`,
 		Args: cobra.ExactArgs(1),
 	}
-	file := &cursorFile{}
+	file := &cursorFile{output: command.OutOrStdout}
 	command.Flags().StringVar(&file.path, "cursor", "", "resume from this `file` if it exists, and keep it up to date with what has been printed")
 	fromNow := command.Flags().Bool("from-now", false, "leave out the snapshot, unless there is a cursor to resume from")
-	once := command.Flags().Bool("once", false, "stop as soon as every home has caught up")
+	once := command.Flags().Bool("once", false, "stop once every write from before the start has been printed")
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) error {
 		if err := file.load(); err != nil {
 			return usagef("--cursor: %w", err)
@@ -46,24 +53,42 @@ func feedCommand() *cobra.Command {
 			options = append(options, client.FromNow())
 		}
 		return whileSaving(ctx, nil, file.save, func(ctx context.Context) error {
-			for batch, err := range c.Feed(ctx, args[0], file.cursor, options...) {
-				if err != nil {
-					return err
-				}
-				if err := c.printBatch(batch); err != nil {
-					return err
-				}
-				file.advance(batch)
-				if *once && caughtUp(batch) {
-					return nil
-				}
-			}
-			if *once {
-				return fmt.Errorf("%w: the feed was stopped before it had caught up", client.ErrRefused)
-			}
-			return nil
+			return printFeed(c, c.Feed(ctx, args[0], file.cursor, append(options, client.EveryStatus())...), file, *once)
 		})
 	})
+}
+
+func printFeed(c *connection, feed iter.Seq2[client.FeedBatch, error], file *cursorFile, once bool) error {
+	var status client.FeedBatch
+	sinceCaughtUp := 0
+	for batch, err := range feed {
+		if err != nil {
+			return err
+		}
+		if batch.Kind != client.FeedStatus || !sameStatus(batch, status) {
+			if err := c.printBatch(batch); err != nil {
+				return err
+			}
+		}
+		if file.advance(batch); batch.Kind == client.FeedStatus {
+			status = batch
+		}
+		if batch.CaughtUp {
+			sinceCaughtUp++
+		}
+		if once && (caughtUp(batch) || sinceCaughtUp > onceStatuses) {
+			return nil
+		}
+	}
+	if once && sinceCaughtUp == 0 {
+		return fmt.Errorf("%w: the feed was stopped before it had caught up", client.ErrRefused)
+	}
+	return nil
+}
+
+// sameStatus reports whether two would be printed alike.
+func sameStatus(a, b client.FeedBatch) bool {
+	return a.Kind == b.Kind && a.Behind == b.Behind && slices.Equal(a.Unreachable, b.Unreachable)
 }
 
 func caughtUp(batch client.FeedBatch) bool {
@@ -99,8 +124,6 @@ func whileSaving(ctx context.Context, due sleep.Signal, save func() error, follo
 type jsonChange struct {
 	Event    client.ChangeKind `json:"event"`
 	Revision uint64            `json:"revision"`
-	// Relabelled marks an owner event in which only the pool or the bundle has changed.
-	Relabelled bool `json:"relabelled,omitempty"`
 	jsonRecord
 }
 
@@ -110,26 +133,34 @@ func (c *connection) printBatch(batch client.FeedBatch) error {
 			"status behind=%d unreachable=%s", batch.Behind, strings.Join(batch.Unreachable, ","))
 	}
 	object := struct {
-		Kind     client.FeedKind `json:"kind"`
-		Home     string          `json:"home"`
-		Position string          `json:"position"`
-		Changes  []jsonChange    `json:"changes"`
-	}{batch.Kind, batch.Home, batch.Position, []jsonChange{}}
+		Kind       client.FeedKind `json:"kind"`
+		Home       string          `json:"home"`
+		Position   string          `json:"position"`
+		Changes    []jsonChange    `json:"changes"`
+		Relabelled []jsonRecord    `json:"relabelled,omitempty"`
+	}{batch.Kind, batch.Home, batch.Position, []jsonChange{}, nil}
 	var text strings.Builder
 	for _, change := range batch.Changes {
 		record, line := describe(change.Record, change.Kind == client.Written)
-		object.Changes = append(object.Changes, jsonChange{change.Kind, change.Revision, change.Relabelled, record})
+		object.Changes = append(object.Changes, jsonChange{change.Kind, change.Revision, record})
 		if !c.json {
 			fmt.Fprintf(&text, "\n  %d %s %s", change.Revision, change.Kind, line)
 		}
+	}
+	for _, relabelled := range batch.Relabelled {
+		record, line := describe(relabelled, false)
+		object.Relabelled = append(object.Relabelled, record)
+		fmt.Fprintf(&text, "\n  relabelled %s", line)
 	}
 	return c.print(object, "%s %s%s", batch.Kind, batch.Home, &text)
 }
 
 // cursorFile is a feed's cursor, which is kept in a file if it has a path.
 type cursorFile struct {
-	path  string
-	saved client.Cursor
+	path string
+	// output is where the batches have gone that the cursor covers.
+	output func() io.Writer
+	saved  client.Cursor
 
 	mu     sync.Mutex
 	cursor client.Cursor
@@ -170,6 +201,21 @@ func (f *cursorFile) save() error {
 	if err != nil {
 		return err
 	}
+	if err := syncIfFile(f.output()); err != nil {
+		return err
+	}
 	f.saved = cursor
 	return renameio.WriteFile(f.path, append(data, '\n'), 0o644)
+}
+
+// syncIfFile keeps a power cut from leaving a cursor that is ahead of the output.
+func syncIfFile(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }

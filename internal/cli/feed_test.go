@@ -27,3 +27,14 @@ func TestAFeedThatIsStoppedIsDoneUnlessItWasToCatchUp(t *testing.T) {
 	require.NoError(t, run())
 	require.ErrorIs(t, run("--once"), client.ErrRefused)
 }
+
+func TestAFeedOnASlowLinkIsDoneOnceItHasTheWritesFromBeforeItsStart(t *testing.T) {
+	command := feedCommand()
+	command.SetOut(io.Discard)
+	neverCurrent := func(yield func(client.FeedBatch, error) bool) {
+		for i := 0; yield(client.FeedBatch{Kind: client.FeedStatus, Behind: 1, CaughtUp: i > 100}, nil); i++ {
+			require.Less(t, i, 200)
+		}
+	}
+	require.NoError(t, printFeed(&connection{command: command}, neverCurrent, &cursorFile{}, true))
+}

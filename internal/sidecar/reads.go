@@ -76,8 +76,13 @@ func (c *connection) feed(ctx context.Context, r *request) (any, error) {
 		for _, change := range batch.Changes {
 			changes = append(changes, changeOf(change))
 		}
+		relabelled := []any{}
+		for _, found := range batch.Relabelled {
+			relabelled = append(relabelled, recordOf(found))
+		}
 		item := object{
 			"kind": batch.Kind, "home": batch.Home, "position": batch.Position, "changes": changes, "behind": batch.Behind, "unreachable": notNull(batch.Unreachable),
+			"relabelled": relabelled,
 		}
 		if batch.Kind == client.FeedStatus && r.EveryStatus {
 			item["made_ms"], item["age_ms"] = clock.Present().Sub(began).Milliseconds()+1, 0

@@ -17,6 +17,6 @@ The case now loses 0.9 s, after the line has changed.
 **Ideas that lost.** The age of the last page without `More` proves nothing, since the replica that gave it may be cut off. The 1% that leases allow between two clocks would use up the 3 s in five minutes of one call.
 So a library forgives 1 ms a second, and calls again if statuses stay late. A backlog in the link that grows more slowly than that goes unseen until the node has to wait for it.
 
-**Cost.** Each feed makes two more small reads a second of each cell, and sends twice as many statuses. Python and Java use a thread for each feed, and need a sidecar of 0.7.0. `feed --once` does not end while its link is slower than the writes.
+**Cost.** Each feed makes two more small reads a second of each cell, and sends twice as many statuses. Python and Java use a thread for each feed, and need a sidecar of 0.7.0. At round trips of a second or more a feed is never current. That first kept `feed --once` from ending, so a status also says whether the writes from before the start have been sent.
 
 **Test.** `TestAHomeIsCurrentOnlyByARecentHeadThatHasBeenSent`, `TestAFeedSaysItIsBehindWhenItsStatusesStopOrComeLate`, `TestAFollowedBackupIsCurrentOnlyWhileItsSyncsAre`, `python/test_feed.py` and Java's `FeedTest`.

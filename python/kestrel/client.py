@@ -48,6 +48,7 @@ class FeedBatch:
     """A step of a feed: "SNAPSHOT", "SYNCED", "CHANGES" or "PROGRESS" of a home, or a "STATUS" of none.
 
     Apply its changes in order, and then, if it has a home, set cursor[home] = position.
+    A PROGRESS may name relabelled records, without their values, whose pool or bundle alone has changed.
     """
 
     kind: str
@@ -56,6 +57,7 @@ class FeedBatch:
     changes: list[Change]
     behind: int
     unreachable: list[str]
+    relabelled: list[Record] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -185,6 +187,7 @@ class Client:
                 list(map(_change, fields["changes"])),
                 fields["behind"],
                 fields["unreachable"],
+                list(map(_record, fields.get("relabelled", []))),
             )
 
     def _feed(self, request: Message) -> Generator[list[Message], None, None]:

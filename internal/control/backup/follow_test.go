@@ -98,8 +98,10 @@ func requireSameAsPlain(t *testing.T, followed, plain string) {
 		}))
 		return all
 	}
-	require.NoError(t, open(followed).Merge(followed+backupfile.ChangesSuffix, plain+".merged"))
-	require.Equal(t, labels(open(plain)), labels(open(plain+".merged")))
+	merged, err := open(followed).Merge(followed+backupfile.ChangesSuffix, false)
+	require.NoError(t, err)
+	defer merged.Close()
+	require.Equal(t, labels(open(plain)), labels(merged))
 }
 
 func TestAFeedIsToldOfARestoreUnderThePresentGeneration(t *testing.T) {

@@ -43,12 +43,16 @@ func resumed(t *testing.T, path string, base *File, use func(*Changes)) {
 	require.NoError(t, changes.Close())
 }
 
-func merged(t *testing.T, merge func(changes, path string) error, changes string) *File {
-	path := filepath.Join(t.TempDir(), "merged")
-	require.NoError(t, merge(changes, path))
-	file, err := Open(path)
+func mergeError(base *File, changes string) error {
+	_, err := base.Merge(changes, false)
+	return err
+}
+
+func merged(t *testing.T, base *File, changes string, mayLack bool) *File {
+	file, err := base.Merge(changes, mayLack)
 	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })
+	require.NoFileExists(t, file.file.Name())
 	return file
 }
 
@@ -56,7 +60,7 @@ func TestARestoreNamesTheMomentOfItsDataAndNotOfTheLastAppend(t *testing.T) {
 	base, path := followedBackup(t)
 	resumed(t, path, base, func(c *Changes) { c.Date(backupTime.Add(time.Minute)) })
 	resumed(t, path, base, func(c *Changes) { require.NoError(t, c.Append(grantOf("h/b", 2))) })
-	require.Equal(t, "2027-01-04T12:01:00Z", merged(t, base.Merge, path).Summary.TakenAt)
+	require.Equal(t, "2027-01-04T12:01:00Z", merged(t, base, path, false).Summary.TakenAt)
 }
 
 func TestACopyThatIsCutShortIsRefusedUnlessPartIsAskedFor(t *testing.T) {
@@ -68,24 +72,24 @@ func TestACopyThatIsCutShortIsRefusedUnlessPartIsAskedFor(t *testing.T) {
 	require.NoError(t, err)
 	for length := headBytes - 2*markBytes; length < len(data)-markBytes; length++ {
 		require.NoError(t, os.WriteFile(path, data[:length], 0o600))
-		require.ErrorIs(t, base.Merge(path, path+".merged"), ErrDamaged, "cut at %d of %d", length, len(data))
+		require.ErrorIs(t, mergeError(base, path), ErrDamaged, "cut at %d of %d", length, len(data))
 	}
-	part := merged(t, base.MergeWhatIsWhole, path)
+	part := merged(t, base, path, true)
 	require.Len(t, recordsIn(t, part), 2)
 	require.Contains(t, part.Summary.Warnings[0], "cut short")
 
 	// A power cut can take the block that was being written.
 	clear(data[:4096])
 	require.NoError(t, os.WriteFile(path, data, 0o600))
-	require.ErrorIs(t, base.Merge(path, path+".merged"), ErrPartial)
-	require.Len(t, recordsIn(t, merged(t, base.MergeWhatIsWhole, path)), 3)
+	require.ErrorIs(t, mergeError(base, path), ErrPartial)
+	require.Len(t, recordsIn(t, merged(t, base, path, true)), 3)
 }
 
 func TestChangesOfRelease060ResumeAndSplitNoBundle(t *testing.T) {
 	base, path := followedBackup(t)
 	require.NoError(t, os.WriteFile(path, appendMark([]byte(changesHeader), base.Source, uint64(backupTime.Unix())), 0o600))
 	resumed(t, path, base, func(c *Changes) { require.NoError(t, c.Append(grantOf("h/b", 2))) })
-	records := recordsIn(t, merged(t, base.Merge, path))
+	records := recordsIn(t, merged(t, base, path, false))
 	require.Len(t, records, 2)
 	require.Equal(t, records["h/a"].lot, records["h/b"].lot)
 }

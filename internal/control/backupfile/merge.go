@@ -56,16 +56,28 @@ type merger struct {
 	pageBytes int
 }
 
-// Merge writes a new backup that is this one with its changes applied. A home of the same edition always gets the same
-// pages, so a restore can be resumed.
-func (f *File) Merge(changesPath, path string) error { return f.merge(changesPath, path, false) }
-
-// MergeWhatIsWhole is Merge, but gives a warning in place of ErrPartial.
-func (f *File) MergeWhatIsWhole(changesPath, path string) error {
-	return f.merge(changesPath, path, true)
+// Merge returns this backup with its changes applied, in a temporary file that has no name, and so outlives no command. A home of
+// the same edition always gets the same pages, so a restore can be resumed. With mayLack, a warning takes the place of ErrPartial.
+func (f *File) Merge(changesPath string, mayLack bool) (merged *File, err error) {
+	file, err := os.CreateTemp("", "kestrel-restore-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}()
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
+	}
+	if err := f.mergeInto(file, changesPath, mayLack); err != nil {
+		return nil, err
+	}
+	return verify(file)
 }
 
-func (f *File) merge(changesPath, path string, mayLack bool) error {
+func (f *File) mergeInto(file *os.File, changesPath string, mayLack bool) error {
 	changes, err := os.Open(changesPath)
 	if err != nil {
 		return err
@@ -92,7 +104,7 @@ func (f *File) merge(changesPath, path string, mayLack bool) error {
 		err = m.write(f)
 	})
 	defer stop()
-	return Write(path, func() (*kestrelv1.BackupFrame, error) {
+	return copyFrames(file, func() (*kestrelv1.BackupFrame, error) {
 		frame, _ := next()
 		return frame, err
 	})

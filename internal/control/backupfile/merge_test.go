@@ -155,9 +155,8 @@ func TestABackupWithItsChangesIsTheLatestState(t *testing.T) {
 		}
 
 		var sources []uint64
-		for _, name := range []string{"first", "second"} {
-			require.NoError(t, base.Merge(path, filepath.Join(dir, name)))
-			merged, err := Open(filepath.Join(dir, name))
+		for range 2 {
+			merged, err := base.Merge(path, false)
 			require.NoError(t, err)
 			require.Equal(t, want, recordsIn(t, merged))
 			for _, home := range merged.Summary.Homes {
@@ -174,7 +173,7 @@ func TestABackupWithItsChangesIsTheLatestState(t *testing.T) {
 		lastMark := bytes.LastIndex(data, markPrefix(base.Source)) - frameHeaderBytes
 		data[rapid.IntRange(0, lastMark-1).Draw(t, "damaged byte")]++
 		require.NoError(t, os.WriteFile(path, data, 0o600))
-		require.ErrorIs(t, base.Merge(path, filepath.Join(dir, "third")), ErrDamaged)
+		require.ErrorIs(t, mergeError(base, path), ErrDamaged)
 	})
 }
 

@@ -234,8 +234,14 @@ func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatc
 		}
 		h.at.Revision = e.Revision
 		h.at.Relabelled = max(h.at.Relabelled, e.Relabelling.GetNumber())
-		if e.Relabelling == nil || e.Relabelling.Visible || h.feed.forBackup {
+		switch {
+		case e.Relabelling == nil || h.feed.forBackup:
 			batches = append(batches, h.batch(kestrelv1.FeedBatch_CHANGES, changes[start:end]))
+		case e.Relabelling.Visible:
+			// Consumers count on each change having a revision of its own.
+			progress := h.batch(kestrelv1.FeedBatch_PROGRESS, nil)
+			progress.Relabelled = []*kestrelv1.Record{changes[i].Record}
+			batches = append(batches, progress)
 		}
 		start = end
 	}

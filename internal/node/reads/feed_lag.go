@@ -117,7 +117,7 @@ func (l *lags) sentIn(cell group.ID) map[string]uint64 {
 func (l *lags) status(now, listedAt time.Time) (status *kestrelv1.FeedBatch, obstacle error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	status = &kestrelv1.FeedBatch{Kind: kestrelv1.FeedBatch_STATUS}
+	status = &kestrelv1.FeedBatch{Kind: kestrelv1.FeedBatch_STATUS, CaughtUp: true}
 	age := now.Sub(listedAt)
 	for name, h := range l.homes {
 		age = max(age, now.Sub(h.wholeAt))
@@ -125,6 +125,7 @@ func (l *lags) status(now, listedAt time.Time) (status *kestrelv1.FeedBatch, obs
 			continue
 		}
 		status.Behind++
+		status.CaughtUp = status.CaughtUp && !h.wholeAt.IsZero()
 		if h.obstacle != nil {
 			status.Unreachable, obstacle = append(status.Unreachable, name), h.obstacle
 		}

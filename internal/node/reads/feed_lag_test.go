@@ -18,6 +18,8 @@ func TestAHomeIsCurrentOnlyByARecentHeadThatHasBeenSent(t *testing.T) {
 	l.place("h", 0)
 	l.place("h", 7)
 	require.EqualValues(t, 1, behind(0), "joining proves nothing")
+	first, _ := l.status(at(0), at(0))
+	require.False(t, first.CaughtUp)
 	l.noteHead("h", head{70, at(0)})
 	l.noteHead("h", head{90, at(500)})
 	l.noteSent("h", 69)
@@ -39,4 +41,5 @@ func TestAHomeIsCurrentOnlyByARecentHeadThatHasBeenSent(t *testing.T) {
 	status, obstacle = l.status(at(6000), at(6000))
 	require.Equal(t, []string{"h"}, status.Unreachable)
 	require.ErrorIs(t, obstacle, io.EOF)
+	require.True(t, status.CaughtUp)
 }

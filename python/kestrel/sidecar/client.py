@@ -102,6 +102,7 @@ class Client:
                 list(map(_change, item["changes"])),
                 item["behind"],
                 item["unreachable"],
+                list(map(_record, item["relabelled"])),
             )
 
     def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:

@@ -7,11 +7,19 @@ import java.util.Map;
 /**
  * One step of a feed. Its changes belong together, and are to be applied in order.
  *
- * @param behind in a status, how many homes have yet to catch up
+ * @param behind in a status, how many homes are not known to be current
  * @param unreachable in a status, the first 100 of them that cannot be read now
+ * @param relabelled in a progress, records whose pool or bundle alone has changed, without their values
  */
 public record FeedBatch(
-        Kind kind, String home, String position, List<Change> changes, int behind, List<String> unreachable) {
+        Kind kind, String home, String position, List<Change> changes, int behind, List<String> unreachable,
+        List<Entry> relabelled) {
+    /** Makes one without relabelled records. */
+    public FeedBatch(
+            Kind kind, String home, String position, List<Change> changes, int behind, List<String> unreachable) {
+        this(kind, home, position, changes, behind, unreachable, List.of());
+    }
+
     /** What a batch is. */
     public enum Kind {
         /** Part of a home's snapshot. */
