@@ -810,7 +810,7 @@ type RenewRequest struct {
 	BelievesMs uint32 `protobuf:"varint,132,opt,name=believes_ms,json=believesMs,proto3" json:"believes_ms,omitempty"`
 	// The moment from which the client counts this renewal's deadline, in microseconds on that clock, from any origin that lasts
 	// for the session. It is below 2^53. With it, a node whose own clock has stood still confirms nothing too late. Without it,
-	// a node that has lost its sponsors needs a write to the cell for each confirmation, and slow links put off a failover.
+	// that holds only while the node has sponsors, or the client goes on renewing every period.
 	SentAtUs      uint64 `protobuf:"varint,60,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -9,8 +9,7 @@ import (
 type anchor struct {
 	index        uint64
 	sentAt, took time.Duration
-	// controller is as in its start.
-	controller time.Duration
+	start        start
 }
 
 // anchors has, best and oldest first, those that no later one betters.

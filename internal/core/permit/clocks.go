@@ -2,16 +2,20 @@ package permit
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/wire"
 )
 
 // A node's clock stands still while its virtual machine is frozen. So it shows that some time has passed, and never that
-// no more has. That takes a second clock: the controller's, or those of two sponsors if its renewals give none.
+// no more has. That takes a second clock, which is the controller's.
 //
 // A touch leaves when the controller's clock shows at least 50 s, and asks for 10 s. With a TTL of 5 s it covers
 // the renewals that were sent by 55 s, whenever the node thinks that they came.
+//
+// Clients before 0.7.0 give no clock. Their sponsors' clocks stand in for it. Without sponsors there is only the count of
+// their renewals, which keeps time unless the controller stops renewing during the freeze.
 
 // reading is what another clock showed by some time of the node's. The zero value is none.
 type reading struct{ shows, at time.Duration }
@@ -25,13 +29,20 @@ func (r reading) least(now time.Duration) time.Duration {
 	return r.shows + age - max(age-touchGap, 0)/driftShare
 }
 
-// clock is what the controller's shows at least, or zero if its last renewal did not say.
-func (s *session) clock(now time.Duration) (shows time.Duration) {
-	if s.newest().shows == 0 {
-		return 0
+// newRenewal counts a period for each sequence if the controller gives no time.
+func newRenewal(now time.Duration, sequence uint64, sentAt time.Duration) renewal {
+	if sentAt != 0 {
+		return renewal{sequence: sequence, reading: reading{sentAt, now}}
 	}
+	return renewal{sequence: sequence, reading: reading{time.Duration(min(sequence, math.MaxUint32)) * period, now}, counted: true}
+}
+
+// clock is what the controller's shows at least, in the terms of its last renewal.
+func (s *session) clock(now time.Duration) (shows time.Duration) {
 	for _, r := range s.renewals {
-		shows = max(shows, r.least(now))
+		if r.counted == s.newest().counted {
+			shows = max(shows, r.least(now))
+		}
 	}
 	return shows
 }
@@ -40,11 +51,13 @@ func (s *session) clock(now time.Duration) (shows time.Duration) {
 type start struct {
 	sequence   uint64
 	controller time.Duration
+	counted    bool
+	missed     time.Duration
 	sponsors   [sponsorCount]time.Duration
 }
 
 func (s *session) start(now time.Duration, p *panel) start {
-	begun := start{sequence: s.newest().sequence, controller: s.clock(now)}
+	begun := start{sequence: s.newest().sequence, controller: s.clock(now), counted: s.newest().counted, missed: s.missed}
 	if p != nil {
 		for i, b := range p.backings {
 			begun.sponsors[i] = b.clock.least(now)
@@ -54,22 +67,22 @@ func (s *session) start(now time.Duration, p *panel) start {
 }
 
 // covers reports whether belief in a renewal ends within a permit, by the node's clock and by another.
-func (p *held) covers(r renewal, ttl time.Duration) bool {
-	spare := p.ends - p.sentAt - ttl
+func (p *held) covers(r renewal, s *session) bool {
+	spare := p.ends - p.sentAt - s.ttl
 	switch {
-	case r.at > p.sentAt+spare:
+	case r.at+s.missed-p.start.missed > p.sentAt+spare:
 		return false
-	case p.start.controller != 0:
-		return r.shows != 0 && r.shows <= p.start.controller+spare
+	case !p.start.counted:
+		return !r.counted && r.shows <= p.start.controller+spare
 	case r.sequence <= p.start.sequence:
 		return true
 	case p.panel == nil:
-		return false
+		return r.counted && r.shows <= p.start.controller+spare
 	}
 	agreed := 0
 	for i, b := range p.panel.backings {
 		// A sponsor of 0.6.0 gives no clock, and has to be taken to agree.
-		inTime := b.clock.shows == 0 || b.clock.shows <= p.start.sponsors[i]+spare
+		inTime := b.clock.shows == 0 || b.clock.shows-(b.clock.at-r.at) <= p.start.sponsors[i]+spare+noticeGap
 		if inTime && b.number == p.names[i] && b.sequence >= r.sequence {
 			agreed++
 		}
@@ -77,28 +90,64 @@ func (p *held) covers(r renewal, ttl time.Duration) bool {
 	return agreed >= 2
 }
 
-// needsTouches reports whether only a new touch can confirm the session's next renewals, and it is time for that.
-// A standby has nothing to confirm, but a guest's node is not told which cells have its leases.
-func (l *link) needsTouches(now time.Duration, latest *held) bool {
-	s := l.session
-	alone := latest.panel == nil && latest.start.controller == 0
-	return alone && (l.holds || s.guest) && now-l.sentAt+gather >= max(s.ttl/5, period)
+// outrun reports whether the link has only the count of renewals to go by, and that is a second ahead of the node's clock.
+// It is for a controller that renews too often, or that has begun to give its clock.
+func (l *link) outrun(now time.Duration, latest *held) bool {
+	if latest.panel != nil || !latest.start.counted || now-l.sentAt < period {
+		return false
+	}
+	newest := l.session.newest()
+	return !newest.counted || newest.shows-latest.start.controller >= now-latest.sentAt+touchGap
+}
+
+// cameAt is when a renewal came, or the oldest that is remembered. A sponsor's clock is set against that, so that a long way costs no permit time.
+func (s *session) cameAt(sequence uint64) (at time.Duration) {
+	for _, r := range slices.Backward(s.renewals) {
+		if at = r.at; r.sequence <= sequence {
+			break
+		}
+	}
+	return at
+}
+
+// noteSponsorsClock adds to what the node has missed, for a session that gives no clock.
+func (s *session) noteSponsorsClock(b *backing, clock reading) {
+	if !s.newest().counted {
+		return
+	}
+	if b.site != b.lane.site() || clock.shows < b.ahead.shows-Longest {
+		// It is another sponsor, or has restarted.
+		b.site = b.lane.site()
+		b.ahead = reading{}
+	}
+	expected := b.ahead.least(clock.at + s.missed)
+	if clock.shows < expected {
+		return
+	}
+	// Less may be drift, or a quicker way.
+	if leap := clock.shows - expected; expected != 0 && leap > noticeGap+2*(expected-b.ahead.shows)/driftShare {
+		s.missed += leap
+		if leap >= touchGap {
+			s.outdate()
+		}
+	}
+	b.ahead = reading{clock.shows, clock.at + s.missed}
 }
 
 // date lets the cell count a touch from an earlier one. That needs the most time that can lie between them.
 func (l *link) date(permit *held, asked *wire.Touch_Session) {
 	best, found := l.anchors.best(permit.sentAt)
-	if !found || best.controller == 0 || permit.start.controller == 0 {
+	if !found || best.start.counted != permit.start.counted {
 		return
 	}
-	between := max(permit.sentAt-best.sentAt, permit.start.controller-best.controller)
+	between := max(permit.sentAt-best.sentAt+permit.start.missed-best.start.missed, permit.start.controller-best.start.controller)
 	asked.After = best.index
 	asked.AfterMs = uint32(min(between.Milliseconds()+1, math.MaxUint32))
 }
 
 // noteLeap has the session's permits renewed at once if a renewal shows that the node has missed a second or more.
 func (s *session) noteLeap(next renewal) {
-	if next.shows < s.newest().least(next.at)+touchGap {
+	if next.counted != s.newest().counted || next.shows < s.newest().least(next.at)+touchGap {
 		return
 	}
 	if expected := s.clock(next.at); expected != 0 && next.shows >= expected+touchGap {

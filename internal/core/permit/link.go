@@ -236,7 +236,7 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 		return wish, 1
 	case !useful && latest.state == underWay:
 		return wish, 0
-	case useful && (l.outdated || wish.panel == nil && l.needsTouches(now, latest)):
+	case useful && (l.outdated || wish.panel == nil && l.outrun(now, latest)):
 		return wish, 1
 	case useful && wish.panel == nil && latest.panel != nil:
 		// An owner's trial races the withdrawals and its own doubt. A standby has nothing to lose by either.
@@ -291,7 +291,7 @@ func (l *link) answered(now time.Duration, asked *held, unwritten time.Duration,
 		l.workBy = max(l.workBy, now+permitTime-touchEvery)
 	}
 	l.answeredAt = now
-	l.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt, asked.start.controller})
+	l.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt, asked.start})
 }
 
 // outlives reports whether the cell would have ended the session by some time, unless it was down itself.
@@ -344,7 +344,7 @@ func (l *link) advance(now time.Duration) (news bool) {
 			if r.sequence <= l.confirmed.sequence {
 				break
 			}
-			if r.sequence <= supported && p.covers(r, s.ttl) {
+			if r.sequence <= supported && p.covers(r, s) {
 				l.confirmed = r
 				news = true
 			}

@@ -31,7 +31,7 @@ func (s *session) startsOver(next renewal) bool {
 	if next.sequence <= newest.sequence {
 		return next.sequence < s.life.lowest
 	}
-	return next.shows != 0 && next.shows < newest.shows
+	return next.counted == newest.counted && next.shows < newest.shows
 }
 
 // startOver forgets all that is kept by sequence, or by the controller's clock. Permits and supports belong to the token.
@@ -50,7 +50,10 @@ func (h *Holder) startOver(s *session) {
 		l.confirmed = renewal{}
 		l.anchors = nil
 		for _, p := range l.permits {
-			p.ends = min(p.ends, p.sentAt)
+			p.start.sequence = 0
+			if timedBySponsors := p.start.counted && p.panel != nil; !timedBySponsors {
+				p.ends = min(p.ends, p.sentAt)
+			}
 		}
 	}
 	s.outdate()

@@ -27,6 +27,18 @@ var (
 	seeds   = flag.Uint64("seeds", 150, "how many owners meet each rate of loss")
 )
 
+// givesClock has the stage's controller send its clock. Every test runs without that, and again with it.
+var givesClock bool
+
+func TestMain(m *testing.M) {
+	code := m.Run()
+	if code == 0 && flag.Lookup("test.fuzz").Value.String() == "" {
+		givesClock = true
+		code = m.Run()
+	}
+	os.Exit(code)
+}
+
 // A script has commands, each followed by what happens as indented lines. It plays one controller at one node, the
 // sponsors a, b and c with their stand-ins a2, b2 and c2, and one cell. Any two are 50 ms apart, but the node and a.
 //
@@ -232,7 +244,10 @@ func (s *stage) run(length time.Duration) {
 
 func (s *stage) renew() {
 	s.sent = append(s.sent, s.now)
-	blocked := Blockage{Everywhere: s.controller == "blocked", Guest: s.controller == "visits", SentAt: time.Hour + s.now}
+	blocked := Blockage{Everywhere: s.controller == "blocked", Guest: s.controller == "visits"}
+	if givesClock {
+		blocked.SentAt = time.Hour + s.now
+	}
 	if s.workBy != 0 {
 		blocked.Left = cmp.Or(s.workBy-s.now, -1)
 	}

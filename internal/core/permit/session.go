@@ -20,6 +20,8 @@ type session struct {
 	life   life
 	// All its renewals have been sent in rounds after afterRound.
 	afterRound uint64
+	// missed is how far its sponsors' clocks have leapt ahead of the node's.
+	missed time.Duration
 	// renewals has the recent ones, oldest first. due says that the newest has yet to be sent.
 	renewals []renewal
 	due      bool
@@ -47,8 +49,9 @@ type session struct {
 // renewal came to the node at a time, and so was sent no later.
 type renewal struct {
 	sequence uint64
-	// The reading is of the controller's clock as it left.
+	// The reading is of the controller's clock as it left, or is counted from the sequence.
 	reading
+	counted bool
 }
 
 // backing is what the sponsor at one post has said to one session.
@@ -58,6 +61,9 @@ type backing struct {
 	number, sequence, echoed uint64
 	// clock is the sponsor's, as of that sequence.
 	clock reading
+	// ahead is the best reading of the clock at a site, by the node's time with what that has missed.
+	ahead reading
+	site  string
 	used  bool
 }
 

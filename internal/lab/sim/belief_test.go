@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -80,12 +81,15 @@ func TestAThawedNodeDatesNoTouchTooEarly(t *testing.T) {
 }
 
 func TestAnOwnerWithoutAClockOrSponsorsStaysConfirmed(t *testing.T) {
-	script(t, func(s scene) {
-		s.clockless = true
-		owner, _ := s.owner("B2", 0)
-		owner.site.sponsorless = true
-		require.False(t, s.runUntil(30*time.Second, func() bool { return !owner.holds(key) }))
-	})
+	for _, ttl := range []time.Duration{limits.MinimumTTL, limits.DefaultTTL} {
+		script(t, func(s scene) {
+			s.clockless = true
+			s.byName["B2"].sponsorless = true
+			s.byName["B2"].linkDelay = 125 * time.Millisecond
+			owner, _ := s.owner("B2", ttl)
+			require.False(t, s.runUntil(30*time.Second, func() bool { return !owner.holds(key) }))
+		})
+	}
 }
 
 // The owner has heard of the move, and has nothing else in the old cell. It believes until the deadline that it had.
@@ -179,4 +183,39 @@ func (s scene) revokeByForce() {
 		s.operator.submit(op)
 		return op
 	}))
+}
+
+// freezeWithAWaitingOwner has an owner that gives no clock, and renews no more until its node answers.
+func freezeWithAWaitingOwner(t *testing.T, fault func(s scene, node *site)) (broken violation) {
+	w := newWorld(1, story(t))
+	w.shape, w.quiet, w.clockless = plainShape(), true, true
+	err := w.play(func() {
+		w.found()
+		s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[0])}
+		owner, _ := s.owner("E2", 5*time.Second)
+		waiter := s.waiter("C2")
+		fault(s, owner.site)
+		s.clog(owner.site, time.Minute)
+		owner.site.freeze(3 * time.Second)
+		owner.pause(3 * time.Second)
+		s.take(waiter)
+		s.runFor(5 * time.Second)
+	}).Err
+	require.Equal(t, err != nil, errors.As(err, &broken), "%v", err)
+	return broken
+}
+
+func TestSponsorsTimeAnOwnerThatWaitsForItsFrozenNode(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second} {
+		require.Zero(t, freezeWithAWaitingOwner(t, func(s scene, node *site) { s.after(time.Second, func() { node.linkDelay = delay }) }))
+	}
+}
+
+// A known issue. Nothing but the node's own clock is left.
+func TestWithoutSponsorsAnOwnerThatWaitsForItsFrozenNodeStillBelieves(t *testing.T) {
+	broken := freezeWithAWaitingOwner(t, func(s scene, node *site) {
+		node.sponsorless = true
+		s.runFor(15 * time.Second)
+	})
+	require.Equal(t, oneBeliever, broken.rule, "the known issue is gone")
 }
