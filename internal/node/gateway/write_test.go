@@ -52,3 +52,28 @@ func TestOnOperateAWriteFollowsARefusedOneOnlyIfItsCallerSaysSo(t *testing.T) {
 		}
 	}
 }
+
+// A known issue. Nothing uses up the second write's sequence, so each later one waits for the one before, and is refused.
+func TestWritesBehindOneThatIsNotRetriedAreStillRefusedInTurn(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	session := c.session(api, "old")
+	acquired, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: session, Key: "east/a"})
+	require.NoError(t, err)
+	stream, err := api.Operate(c.ctx)
+	require.NoError(t, err)
+	for i, want := range []kestrelv1.Failure_Reason{kestrelv1.Failure_VERSION_MISMATCH, kestrelv1.Failure_UNKNOWN, kestrelv1.Failure_REFUSED, kestrelv1.Failure_REFUSED} {
+		m := &kestrelv1.Mutation{Key: "east/a", Fence: acquired.Grant.Fence, Sequence: uint64(i + 1), After: uint64(i)}
+		if i == 0 {
+			m.ExpectedVersion = new(uint64(7))
+		}
+		batch := &kestrelv1.BatchRequest{RequestId: m.Sequence, Mutations: []*kestrelv1.Mutation{m}}
+		require.NoError(t, stream.Send(&kestrelv1.OperateRequest{Session: session, Operations: []*kestrelv1.Operation{{Kind: &kestrelv1.Operation_Batch{Batch: batch}}}}))
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Equal(t, want, response.Results[0].Failure.GetReason(), "write %d", i+1)
+		if want == kestrelv1.Failure_REFUSED {
+			require.Contains(t, response.Results[0].Failure.String(), "must come first")
+		}
+	}
+}
