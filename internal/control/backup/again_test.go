@@ -263,7 +263,15 @@ func TestAHomeThatWasMovingToARetiredCellIsServedAgain(t *testing.T) {
 		"--confirm", tokenInPlan.FindStringSubmatch(o.plan(target.String()))[1], "--save", filepath.Join(t.TempDir(), "salvage")}
 	o.Expect(5, "is retired", append(command, "--wait", "1ms")...)
 	swap(true)
-	o.Expect(5, "bring back or recover "+source.String(), append(command, "--wait", "1ms")...)
+	// The survivor may have been killed before it heard of the retirement.
+	var said string
+	var exit int
+	o.await("the survivor to let go", func() bool {
+		said, exit = o.Run(append(command, "--wait", "1ms")...)
+		return exit != 5 || !strings.Contains(said, "still has a replica")
+	})
+	require.Equal(t, 5, exit, said)
+	require.Contains(t, said, "bring back or recover "+source.String())
 	swap(false)
 	o.Expect(0, "recovered", command...)
 	o.await("the home", func() bool { _, exit := o.Run("get", "r0-s0/key", "--timeout", "2s"); return exit == 0 })
