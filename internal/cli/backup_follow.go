@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"time"
 
@@ -59,23 +60,35 @@ func startFollowing(ctx context.Context, c *connection, path string) error {
 		return usagef("%w", err)
 	}
 	defer changes.Close()
-	cursor, homes, giveUp := client.Cursor{}, 0, time.Now().Add(c.timeout)
-	for batch, err := range c.Feed(ctx, "", nil, client.FromNow(), client.ForBackup(), client.EveryStatus()) {
+	cursor, err := startingCursor(c.Feed(ctx, "", nil, client.FromNow(), client.ForBackup(), client.EveryStatus()), time.Now().Add(c.timeout))
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	return takeBackup(ctx, c, path, &kestrelv1.ReadBackupRequest{WithChanges: true}, func(source uint64) error { return changes.Start(source, cursor, began) })
+}
+
+// startingCursor reads a feed from now until its homes have positions, and drops its changes, which the backup will have.
+func startingCursor(feed iter.Seq2[client.FeedBatch, error], giveUp time.Time) (client.Cursor, error) {
+	cursor, homes := client.Cursor{}, 0
+	for batch, err := range feed {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if len(batch.Unreachable) > 0 && time.Now().After(giveUp) {
-			return fmt.Errorf("%w: home %s cannot be read", client.ErrRefused, batch.Unreachable[0])
+			return nil, fmt.Errorf("%w: home %s cannot be read", client.ErrRefused, batch.Unreachable[0])
 		}
-		cursor.Advance(batch)
+		// A home that has just been added must begin its snapshot again, or the rest of that would replace all the backup has of it.
+		if batch.Kind != client.FeedSnapshot {
+			cursor.Advance(batch)
+		}
 		// On a link that is slower than the writes, the feed never catches up.
 		homes = max(homes, len(batch.Message().GetFromNowHomes()))
 		if caughtUp(batch) || homes > 0 && len(cursor) >= homes {
 			break
 		}
 	}
-	began := time.Now()
-	return takeBackup(ctx, c, path, &kestrelv1.ReadBackupRequest{WithChanges: true}, func(source uint64) error { return changes.Start(source, cursor, began) })
+	return cursor, nil
 }
 
 func sourceOf(path string) (uint64, error) {

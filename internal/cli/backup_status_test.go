@@ -35,3 +35,13 @@ func TestAFollowedBackupIsCurrentOnlyWhileItsSyncsAre(t *testing.T) {
 		require.Equal(t, 0, <-printed)
 	})
 }
+
+func TestAFollowedBackupNeverStartsWithinASnapshot(t *testing.T) {
+	feed := func(yield func(client.FeedBatch, error) bool) {
+		yield(client.FeedBatch{Kind: client.FeedSnapshot, Home: "added", Position: "half"}, nil)
+		yield(client.FeedBatch{Kind: client.FeedSynced, Home: "old", Position: "now"}, nil)
+	}
+	cursor, err := startingCursor(feed, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, client.Cursor{"old": "now"}, cursor)
+}
