@@ -36,6 +36,7 @@ var parts = []func(*Node) error{
 	(*Node).startHealth,
 	(*Node).startRoutes,
 	(*Node).startMaps,
+	(*Node).markUnsavedHosts,
 	(*Node).startFormat,
 	(*Node).startCertificates,
 
@@ -80,19 +81,21 @@ type Node struct {
 	leave      func()
 	transport  *transport.Transport
 	membership *membership
-	keyring    *pki.Keyring
-	gate       *pki.Gate
-	trail      *trail.Trail
-	audited    *trail.Registrar
-	ports      ports
-	codec      reads.Codec
-	checks     []readinessCheck
-	genesis    *steward.Genesis
-	origin     origin
-	mapped     mappedFleet
-	topology   atomic.Pointer[topology.Topology]
-	format     atomic.Uint32
-	drained    atomic.Pointer[map[string]bool]
+	// unsavedHosts says that the disk was last used by a release that saved none.
+	unsavedHosts bool
+	keyring      *pki.Keyring
+	gate         *pki.Gate
+	trail        *trail.Trail
+	audited      *trail.Registrar
+	ports        ports
+	codec        reads.Codec
+	checks       []readinessCheck
+	genesis      *steward.Genesis
+	origin       origin
+	mapped       mappedFleet
+	topology     atomic.Pointer[topology.Topology]
+	format       atomic.Uint32
+	drained      atomic.Pointer[map[string]bool]
 }
 
 // ErrClusterStops is a cause for ending Run's context. It says that there is no other node to send

@@ -40,7 +40,13 @@ func (n *Node) startSearch() error {
 
 // noteUnsavedHosts comes before the node saves anything, which would hide what release its disk is from.
 func (n *Node) noteUnsavedHosts() error {
-	if n.membership.disk != 0 || !savedNoHosts(os.DirFS(n.Config.DataDir)) {
+	n.unsavedHosts = n.membership.disk == 0 && savedNoHosts(os.DirFS(n.Config.DataDir))
+	return nil
+}
+
+// markUnsavedHosts comes once the node has accepted its disk, and before it declares a format there.
+func (n *Node) markUnsavedHosts() error {
+	if !n.unsavedHosts {
 		return nil
 	}
 	return search.MarkUnsaved(n.Config.DataDir)
