@@ -135,11 +135,13 @@ func TestTenantsShareACluster(t *testing.T) {
 			require.Equal(t, len(found), 2*strings.Count(strings.Join(found, ""), "outcome=begun"), action)
 			found = slices.DeleteFunc(found, func(line string) bool { return strings.Contains(line, "outcome=begun") })
 		}
+		for _, line := range found {
+			require.Contains(t, line, author)
+		}
 		// These commands repeat their call until the change is done.
 		if strings.HasPrefix(action, "Admin/AddHome") || strings.HasPrefix(action, "Admin/SetQuota") {
 			found = found[:min(len(found), 1)]
 		}
 		require.Len(t, found, 1, action)
-		require.Contains(t, found[0], author)
 	}
 }

@@ -63,6 +63,10 @@ func replay(t *testing.T, release string, format replica.Format) (cells []*testC
 	return cells
 }
 
+func TestEntriesOf060KeepTheirMeaning(t *testing.T) {
+	require.NotEmpty(t, replay(t, "0.6.0", replica.Format060))
+}
+
 func TestEntriesOf050KeepTheirMeaning(t *testing.T) {
 	require.NotEmpty(t, replay(t, "0.5.0", replica.Format050))
 }
