@@ -56,5 +56,7 @@ Only ending every lease at every vouch would avoid that. We kept the leases, sin
 
 [New fences can be kept above the lost ones](bugs/vouch-accepts-recent-image.md), because the first history does not mind a gap. That fails if the image is from before an earlier vouch of which no present voter has heard.
 Both recoveries then have the same input, and so the same fences, [as two restores would](fences-across-restores.md).
+It also fails if the lost entries raised the fences themselves, as a home does that arrives from a cell with higher ones (`media/wrong-vouch-after-move-lowers-fence`, found by an independent model-run test).
+No fixed step covers that, since the other cell may have taken any number of them, and it need not be reachable. A counter for each home would. It was not built: moves, backups, feeds and recoveries all rest on the cell's one counter.
 
 **Limit:** all of this needs a word that is false. Without one the group waits, and with [durable marks](durable-marks.md) nobody is asked.

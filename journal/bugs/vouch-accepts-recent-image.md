@@ -7,4 +7,5 @@
 - **The step** allows for 67 million lost grants. A recovery without a survivor leaps 2^35, which stays above 511 such steps.
 - **Cost:** fences jump after every vouch, a true one too. They do so from format 7 on.
 - **Still open:** the write is lost, and a lease that only the lost entries had ended is valid again. The case stays a known issue, and [no design avoids it](../impossible-recoveries.md#a-wrong-vouch).
+- **Also open:** fences can still fall if the lost entries hold another vouch, or the arrival of a home with higher fences.
 - **Tests:** `cases/media/wrong-vouch-repeats-fence`, `TestEachEraRaisesTheFencesOnce`, `TestAVouchCountsOnlyInANewEraAndNeedsForceAgainstASuspicion`.

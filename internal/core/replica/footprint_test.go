@@ -96,3 +96,14 @@ func TestAFailoverPutsCheckpointsOff(t *testing.T) {
 	l.run(1, time.Millisecond)
 	require.Greater(t, l.checkpoint.Index, before)
 }
+
+func TestLogIsKeptForAPeerOnlyWhileItsPaddingFitsTheDisk(t *testing.T) {
+	a := newTrio(t)["a"].core
+	copying := a.peer("c")
+	copying.Heartbeat.CopyIndex, copying.advancedAt = new(a.table.saved.Index), a.now
+	a.footprint.Disk = 10 << 20
+	for padded, kept := range map[int]bool{10 << 20: true, 30 << 20: false} {
+		a.PaddedBytes = func() int { return padded }
+		require.Equal(t, kept, a.logToKeep() == a.table.saved.Index)
+	}
+}

@@ -90,7 +90,11 @@ func (r *Replica) logToKeep() uint64 {
 	if awaited > r.table.saved.Index && !copied || awaited < r.log.KeptAfter() {
 		return math.MaxUint64
 	}
-	if r.log.SpilledBytes()+r.footprint.kept > r.KeptLogBytes || r.log.SpilledBytes()/2 > r.footprint.Disk {
+	padded := 0
+	if r.PaddedBytes != nil {
+		padded = r.PaddedBytes()
+	}
+	if max(r.log.SpilledBytes()+r.footprint.kept, padded) > r.KeptLogBytes || max(r.log.SpilledBytes(), padded)/2 > r.footprint.Disk {
 		return math.MaxUint64
 	}
 	return awaited

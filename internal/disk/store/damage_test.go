@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -138,4 +140,29 @@ func TestAnotherClustersMarkSaysNothingOfTheDisk(t *testing.T) {
 		require.False(t, saved.Proven)
 		require.Equal(t, owner == d.config.MarkOwner, saved.Disproved)
 	}
+}
+
+func TestThePaddingOfALogCountsUntilItsSegmentsGo(t *testing.T) {
+	d := newDisk(t)
+	d.append(1, 1, 1)
+	d.append(1, 2, 2)
+	d.reopen()
+	d.append(1, 3, 3)
+	require.Equal(t, 3*block, d.PaddedBytes())
+	d.save(replica.StateWrite{Live: true}, 2)
+	require.Equal(t, block, d.PaddedBytes())
+}
+
+func TestAPostscriptWaitsForADescriptor(t *testing.T) {
+	d := newDisk(t)
+	d.config.PostscriptAfter = time.Hour
+	d.reopen()
+	d.append(1, 1, 1)
+	d.append(1, 2, 2)
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: usual.Max}))
+	err := d.writePostscript()
+	require.NoError(t, errors.Join(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual), err))
+	require.NotZero(t, d.end.unattested)
 }

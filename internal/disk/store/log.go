@@ -25,6 +25,7 @@ type spans struct {
 type span struct {
 	segment wal.Segment
 	last    uint64
+	writes  int
 }
 
 func (s *spans) note(segment wal.Segment, cleared bool, entries []*raftpb.Entry) {
@@ -36,8 +37,9 @@ func (s *spans) note(segment wal.Segment, cleared bool, entries []*raftpb.Entry)
 	if n := len(s.list); n == 0 || s.list[n-1].segment != segment {
 		s.list = append(s.list, span{segment: segment})
 	}
+	current := &s.list[len(s.list)-1]
+	current.writes++
 	if n := len(entries); n > 0 {
-		current := &s.list[len(s.list)-1]
 		current.last = max(current.last, entries[n-1].GetIndex())
 	}
 }
@@ -66,6 +68,17 @@ func (s *spans) reaching(index uint64) (segments []wal.Segment) {
 		}
 	}
 	return segments
+}
+
+// PaddedBytes is about the least that the log's writes take on disk, however small they are.
+func (s *Store) PaddedBytes() (bytes int) {
+	s.spans.mu.Lock()
+	defer s.spans.mu.Unlock()
+	for _, span := range s.spans.list {
+		// Writes that shared a sync share their padding.
+		bytes += min(span.writes*wal.LeastAppendBytes, wal.SegmentBytes)
+	}
+	return bytes
 }
 
 // ReadLog reads to the end of the entry's segment. What it cannot read, a snapshot makes up for.

@@ -53,13 +53,13 @@ func (s *Store) writePostscript() error {
 	return s.attest()
 }
 
-// attest does not wait for space. The caller holds the lock of the log's end.
+// attest does not wait for space or a descriptor. The caller holds the lock of the log's end.
 func (s *Store) attest() error {
 	if s.PostscriptAfter == 0 || s.end.unattested == 0 || s.abandoned.Load() {
 		return nil
 	}
 	err := s.withPostscript(func(file *os.File) error { return writeWords(file, s.end.unattested) })
-	if IsFull(err) {
+	if lacksSpace(err) {
 		s.end.at = time.Now()
 		return nil
 	}
