@@ -7,6 +7,6 @@
 - **Fix:** every record saves the index that the log has reached, and a replica whose log and checkpoint end before it is corrupt. The postscript moved from the segment to a file of its own, `synced`, which is also written after each segment's first append. So a log that is missing altogether is now set aside too, with its state.
 - **Cost:** about 5 bytes a record, and one more synced write for each 2 MiB of log.
 - **Limit:** a log is guarded from its first write under 0.7.0. In one that 0.6.0 wrote last, a damaged first record is found, but a deleted oldest file looks like one that a checkpoint has freed.
-- **A fault of the first version,** which an independent model-run test found: with no descriptor free for that file, the node ended (`cases/disks/no-descriptor-ends-node`, `TestAPostscriptWaitsForADescriptor`).
+- **The first version** [ended a node that had no descriptor free](no-descriptor-ends-node.md).
 - **Not done:** renaming the files, whose suffix `.log` invites cleaning jobs. Release 0.6.0 would not find them after a step back.
 - **Test:** `TestAHarmedDiskHasAllThatItAcknowledgedOrNoVote` flips, cuts, removes and ages every file in eight states. On the old code six of the states failed.

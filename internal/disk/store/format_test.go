@@ -146,8 +146,13 @@ func testFolderOpens(t *testing.T, release string) {
 	require.NoError(t, err)
 	require.Empty(t, setAside)
 
-	// Each release refuses a folder with such a name that it does not know.
-	require.FileExists(t, filepath.Join(site.DataDir, fmt.Sprint("replicas-v1.log-format-", replica.BaseFormat)),
+	// Each release refuses a folder with such a name that it does not know. The maps of 0.3.0 give way
+	// to this cluster's founding file, which has the current format.
+	format := replica.BaseFormat
+	if release == "0.3.0" {
+		format = replica.CurrentFormat
+	}
+	require.FileExists(t, filepath.Join(site.DataDir, fmt.Sprint("replicas-v1.log-format-", format)),
 		"an older release would open the folder, and misread its new entries")
 }
 
