@@ -40,6 +40,7 @@ fixture:
 
 # The audit checks the promises from outside; see audit/README.md. It needs root, and three cores for each job.
 # Each run is a target: audit-NAME has the flags in AUDIT_NAME.
+AUDITOR = bin/audit
 SMALL := -fleet 2,2,2 -pace 100ms
 EVERYONE := -whole -holds -python $(CURDIR)/python
 MEMBERS = -whole -python $(CURDIR)/python -java $(CURDIR)/bin/java:$(GSON)
@@ -102,8 +103,10 @@ audit-program: build
 	go build -o bin/audit ./audit
 
 $(SHORT:%=audit-%) $(LONG:%=audit-%): audit-%: audit-program
-	bin/audit -binary $(CURDIR)/bin/kestrel $(AUDIT_$*)
+	$(AUDITOR) -binary $(CURDIR)/bin/kestrel $(AUDIT_$*)
 
+# A fleet that is to roll forward from 0.6.0 must be founded by that release.
+audit-0.6.0: AUDITOR = bin/released/0.6.0/audit
 audit-rollout: next-format
 audit-languages audit-sidecars: java-programs
 audit-0.6.0 audit-0.5.0 audit-0.4.0: audit-%: bin/released/%/kestrel
