@@ -11,3 +11,5 @@ Found by an independent model-run test, by reading.
 **Cost.** None.
 
 **Test.** `TestAFollowedBackupNeverStartsWithinASnapshot`.
+
+`cases/backups/follow-starts-within-snapshot` showed it on real processes: a restore gave 38 of 40 saved records, and no warning.
