@@ -1825,7 +1825,9 @@ type Drain struct {
 	// From the steward: the cell's `duty_orders` before it read the map, plus one. After a later order it changes nothing.
 	BeforeOrder uint64 `protobuf:"varint,10,opt,name=before_order,json=beforeOrder,proto3" json:"before_order,omitempty"`
 	// With off_duty, and in place of `site`: several at once, so that none inherits from another.
-	Sites         []string `protobuf:"bytes,120,rep,name=sites,proto3" json:"sites,omitempty"`
+	Sites []string `protobuf:"bytes,120,rep,name=sites,proto3" json:"sites,omitempty"`
+	// With off_duty: the sites leave the fleet.
+	Retiring      bool `protobuf:"varint,121,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1935,6 +1937,13 @@ func (x *Drain) GetSites() []string {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *Drain) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
+	}
+	return false
 }
 
 // RetirePool frees some of a pool's orphans. Result.count is how many more may wait.
@@ -5896,7 +5905,9 @@ type SavedCell struct {
 	FormerVoters []string `protobuf:"bytes,141,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
 	Quotas       *Quotas  `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	// The era of terms that the fences have been raised for.
-	Era           uint64 `protobuf:"varint,290,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,290,opt,name=era,proto3" json:"era,omitempty"`
+	// Those of off_duty that went off it by their retirement, since format 7.
+	Retiring      []string `protobuf:"bytes,171,rep,name=retiring,proto3" json:"retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6069,6 +6080,13 @@ func (x *SavedCell) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *SavedCell) GetRetiring() []string {
+	if x != nil {
+		return x.Retiring
+	}
+	return nil
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -6894,7 +6912,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\t_openings\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xa5\x02\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xc1\x02\n" +
 	"\x05Drain\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -6909,7 +6927,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aattempt\x18\t \x01(\rR\aattempt\x12!\n" +
 	"\fbefore_order\x18\n" +
 	" \x01(\x04R\vbeforeOrder\x12\x14\n" +
-	"\x05sites\x18x \x03(\tR\x05sites\"6\n" +
+	"\x05sites\x18x \x03(\tR\x05sites\x12\x1a\n" +
+	"\bretiring\x18y \x01(\bR\bretiring\"6\n" +
 	"\n" +
 	"RetirePool\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
@@ -7377,7 +7396,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bopenings\x18> \x01(\x04R\bopenings\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xac\x05\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc9\x05\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -7401,7 +7420,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06places\x18\x1b \x01(\rR\x06places\x12$\n" +
 	"\rformer_voters\x18\x8d\x01 \x03(\tR\fformerVoters\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x12\x11\n" +
-	"\x03era\x18\xa2\x02 \x01(\x04R\x03era\"Z\n" +
+	"\x03era\x18\xa2\x02 \x01(\x04R\x03era\x12\x1b\n" +
+	"\bretiring\x18\xab\x01 \x03(\tR\bretiring\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

@@ -73,15 +73,22 @@ func (s *Steward) readDuties(ctx context.Context, m *wire.Map) (_ *wire.Map, err
 
 // missedDrains lists what would bring a cell into line with a region's map. All sites of a sealed one are retiring.
 func missedDrains(m *wire.Map, stats *wire.Stats) (drains []*wire.Drain) {
-	missed := map[bool][]string{}
+	drained, retiring, active := &wire.Drain{}, &wire.Drain{Retiring: true}, &wire.Drain{Undo: true}
 	for _, site := range m.GetSites() {
-		if active := site.State == wire.SiteEntry_ACTIVE && !m.Sealed; active == slices.Contains(stats.GetOffDuty(), site.Name) {
-			missed[active] = append(missed[active], site.Name)
+		order := drained
+		if m.Sealed || site.State == wire.SiteEntry_RETIRING {
+			order = retiring
+		} else if site.State == wire.SiteEntry_ACTIVE {
+			order = active
+		}
+		if order.Undo == slices.Contains(stats.GetOffDuty(), site.Name) {
+			order.Sites = append(order.Sites, site.Name)
 		}
 	}
-	for _, active := range []bool{false, true} {
-		if sites := missed[active]; len(sites) > 0 {
-			drains = append(drains, &wire.Drain{Sites: sites, Undo: active, OffDuty: true, BeforeOrder: stats.GetDutyOrders() + 1})
+	for _, order := range []*wire.Drain{drained, retiring, active} {
+		if len(order.Sites) > 0 {
+			order.OffDuty, order.BeforeOrder = true, stats.GetDutyOrders()+1
+			drains = append(drains, order)
 		}
 	}
 	return drains

@@ -14,10 +14,11 @@ const maxDrains = 4096
 // maxRepeatedDrains is how many calls a cell can tell the late attempts of.
 const maxRepeatedDrains = 1024
 
-// dutySite is the site whose drain is for a controller.
+// dutySite is the site whose drain is for a controller. Nothing undoes a retirement, so a session that was opened at a
+// neighbour then counts as the neighbour's, as it would if it started again.
 func (s *State) dutySite(c *wire.Controller) string {
-	if s.has(drainsByOwnSite) {
-		return c.BaseSite()
+	if c.OwnSite != "" && s.has(drainsByOwnSite) && !slices.Contains(s.saved.Retiring, c.OwnSite) {
+		return c.OwnSite
 	}
 	return c.Site
 }
@@ -66,6 +67,7 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 			return failure(wire.Code_CANCELLED, "an operator's order has come since the map was read")
 		}
 		s.keepOffDuty(sitesOf(drain), drain.Undo)
+		s.keepRetiring(drain)
 	} else if name+site != "" && s.has(lastingDrains) {
 		if refusal := s.keepDrain(drain); refusal != nil {
 			return refusal
@@ -123,6 +125,15 @@ func (s *State) keepOffDuty(changed []string, undo bool) {
 		}
 	}
 	s.saved.OffDuty = sites[max(len(sites)-maxDrains, 0):]
+}
+
+// keepRetiring follows keepOffDuty.
+func (s *State) keepRetiring(drain *wire.Drain) {
+	retiring := setOf(s.saved.Retiring)
+	for _, site := range sitesOf(drain) {
+		retiring[site] = drain.Retiring && s.has(drainsByOwnSite)
+	}
+	s.saved.Retiring = slices.DeleteFunc(slices.Clone(s.saved.OffDuty), func(site string) bool { return !retiring[site] })
 }
 
 // keepDrain saves a drain by name or site, or its undoing, in place of those that it overrules.

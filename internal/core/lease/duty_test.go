@@ -32,6 +32,7 @@ func TestASitesDrainIsForItsOwnControllersWhereverTheyOpened(t *testing.T) {
 		{&wire.Drain{Site: "site"}, true},
 		{&wire.Drain{Site: "site", OffDuty: true}, true},
 		{&wire.Drain{Site: "site", Sites: []string{"site"}, OffDuty: true}, true},
+		{&wire.Drain{Site: "site", OffDuty: true, Retiring: true}, false},
 		{&wire.Drain{Controller: "b@site"}, true},
 		{&wire.Drain{Controller: "b@neighbour"}, true},
 	} {
