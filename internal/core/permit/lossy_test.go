@@ -26,6 +26,8 @@ type weather struct {
 	writing         []time.Duration
 	awaited         bool
 	doneAt, savedAt time.Duration
+	// A forgetful client tells its next node neither the time that it has left nor how long it believes.
+	forgetful bool
 }
 
 // connection says when each way has delivered all that it has been given.
@@ -146,6 +148,15 @@ func TestOneOwnerInAThousandStillGoesLateInTheWorstWeather(t *testing.T) {
 		require.Greater(t, longest, 15*time.Second, "the known issue is gone, unless -seeds 1000 finds it again")
 		require.Less(t, longest, 18*time.Second)
 	}
+}
+
+// A known issue. Clients of 0.5.0 and Python's HTTP client are forgetful, so each of their moves earns a trial.
+func TestAClientThatPassesNoTimeOnStillGoesLateOnALossyWay(t *testing.T) {
+	const seed = 90
+	longest, _ := endure(t, seed, weather{loss: 0.6})
+	require.Less(t, longest, 15*time.Second)
+	longest, _ = endure(t, seed, weather{loss: 0.6, forgetful: true})
+	require.Greater(t, longest, 15*time.Second, "the known issue is gone, unless another seed finds it again")
 }
 
 func TestALongTTLThatMovesOnALossyWayWorksOnTheBeliefThatItBrings(t *testing.T) {

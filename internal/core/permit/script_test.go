@@ -252,6 +252,9 @@ func (s *stage) renew() {
 		blocked.Left = cmp.Or(s.workBy-s.now, -1)
 	}
 	blocked.Believes = max(s.believesUntil-s.now, 0)
+	if s.weather != nil && s.weather.forgetful {
+		blocked.Left, blocked.Believes = 0, 0
+	}
 	s.holder.Renew(s.now, theSession, uint64(len(s.sent)), blocked)
 	s.workBy = 0
 	if left := s.holder.TimeLeft(s.now, theSession); left != 0 {
