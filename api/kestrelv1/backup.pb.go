@@ -1394,7 +1394,9 @@ type Intake_Home struct {
 	// The last key that the cell has.
 	Installed string `protobuf:"bytes,4,opt,name=installed,proto3" json:"installed,omitempty"`
 	// Tells this attempt to fill the home from others with the same backup.
-	Attempt       uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// As in BackupHome.
+	Edition       uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1462,13 @@ func (x *Intake_Home) GetInstalled() string {
 func (x *Intake_Home) GetAttempt() uint64 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Intake_Home) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
 	}
 	return 0
 }
@@ -1540,7 +1549,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\rearlier_bytes\x18\x8c\x01 \x03(\v21.kestrel.v1.BeginRestoreRequest.EarlierBytesEntryR\fearlierBytes\x1a?\n" +
 	"\x11EarlierBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbb\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x06\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1566,13 +1575,14 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"awaitsMore\x12\"\n" +
 	"\rsites_to_wipe\x18\x11 \x03(\tR\vsitesToWipe\x12&\n" +
 	"\x0eknows_editions\x18\x8c\x01 \x01(\bR\rknowsEditions\x124\n" +
-	"\x05bytes\x18\x8d\x01 \x03(\v2\x1d.kestrel.v1.Intake.BytesEntryR\x05bytes\x1a|\n" +
+	"\x05bytes\x18\x8d\x01 \x03(\v2\x1d.kestrel.v1.Intake.BytesEntryR\x05bytes\x1a\x96\x01\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tinstalled\x18\x04 \x01(\tR\tinstalled\x12\x18\n" +
-	"\aattempt\x18\x05 \x01(\x04R\aattempt\x1a8\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\x12\x18\n" +
+	"\aedition\x18\x06 \x01(\x04R\aedition\x1a8\n" +
 	"\n" +
 	"BytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

@@ -1,7 +1,13 @@
-# A restore of one home brings back removed quotas
+# The restore of one home brought back quotas that had been removed
 
-Found by an independent model-run test, `cases/backups/home-restore-revives-quota`. It is open. Release 0.6.0 passes.
+Found by an independent model-run test, `cases/backups/home-restore-revives-quota`.
 
-**Shows.** A restored cluster has removed a quota. `restore --home` from the same backup sets it again in every home, and does not say so. A tenant elsewhere is refused as over quota.
+**Showed.** In a restored cluster, tenants in other homes were then over quota. No release had this.
 
-**Cause.** `planRestore` merges the backup's quotas at each new generation of any cluster but the one that made the backup, and not only at its first restore.
+**Cause.** [The fix that keeps a backup's quotas](restore-drops-quotas.md) added them at each new generation, if another cluster had made the backup.
+
+**Fix.** Only a cluster's first restore adds them, or one that it still awaits.
+
+**Cost.** None.
+
+**Test.** `TestOnlyAClustersFirstRestoreAddsQuotas`.

@@ -1,7 +1,13 @@
-# A rehearsed restore cannot resume beside a follower
+# An interrupted rehearsal could not resume while the first cluster wrote on
 
-Found by an independent model-run test, `cases/backups/rehearsal-beside-follower-cannot-resume`. It is open.
+Found by an independent model-run test, `cases/backups/rehearsal-beside-follower-cannot-resume`.
 
-**Shows.** The first cluster serves on, and its follower runs. A restore into a second is interrupted after one home is whole. The repeated command exits 4: "home r0-s0 has 1 record, and a restore overwrites none".
+**Showed.** The repeated command refused a home that it had itself restored.
 
-**Cause.** Each saved write changes its home's edition, so `surveyVacant` takes the restored home for one with records of its own. Restoring from a copy of both files would avoid that.
+**Cause.** That home's [edition](restore-beside-follower-cannot-resume.md) had changed since, and was hashed into its stamp.
+
+**Fix.** The edition is added to the stamp, so a home that serves any edition of this restore is known, and left as it is.
+
+**Cost.** Such a home is of an earlier moment than the command names. Its last line lists them.
+
+**Test.** `TestOnlyAHomeThatServesRecordsIsFilledByAnotherEdition`.

@@ -117,3 +117,9 @@ func TestAFeedIsToldOfARestoreUnderThePresentGeneration(t *testing.T) {
 	next.Expect(0, "restored", "restore", file, "--generation", "1", "--home", "later")
 	next.Expect(4, "no longer kept", "feed", "later/", "--cursor", cursor, "--once")
 }
+
+func TestAHomeWithoutARegionNeedsOneNamed(t *testing.T) {
+	t.Parallel()
+	file := save(t, &kestrelv1.BackupSummary{Homes: []*kestrelv1.BackupHome{{Name: "later"}}}, &kestrelv1.BackupPage{Home: "later"})
+	start(t, 1, 1, 1).Expect(2, "does not say which region home later was in", "restore", file, "--generation", "1", "--dry-run")
+}

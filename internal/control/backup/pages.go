@@ -20,7 +20,7 @@ import (
 // a restore by half a leap or more. A whole one would land on the revisions that a later recovery starts from.
 const refillLeap = leap/2 + leap/512
 
-// stamp is what a cell knows as a home's source. It names the attempt, by its floor plus the home's edition, as well as the
+// stamp is what a cell knows as a home's source. It names the attempt, by its floor, as well as the
 // backup: a home keeps it for ever, and a later restore of the same file must not pass for a resumed one.
 func stamp(source, attempt uint64) uint64 {
 	if attempt == 0 {
@@ -38,9 +38,17 @@ func attemptOf(state *wire.HomeState, source, floor uint64) uint64 {
 	return floor
 }
 
-// filledBy reports whether a home is being filled, or has been, from a backup under a floor.
-func filledBy(state *wire.HomeState, source, floor uint64) bool {
-	return state.GetSource() == stamp(source, attemptOf(state, source, floor))
+// filledBy reports whether a home is being filled, or has been, from an edition of a backup under a floor.
+func filledBy(state *wire.HomeState, source, floor, edition uint64) bool {
+	return state.GetSource() == stamp(source, attemptOf(state, source, floor))+edition || edition > 0 && servesAnEdition(state, source, floor)
+}
+
+// servesAnEdition reports whether a home serves records from any edition of a followed backup, whose number is added to the stamp.
+// It is then left as it is, though the follower may have saved more since.
+func servesAnEdition(state *wire.HomeState, source, floor uint64) bool {
+	const mostEditions = 1 << 32
+	edition := state.GetSource() - stamp(source, floor)
+	return state.GetRecords() > 0 && !state.Restoring && edition > 0 && edition < mostEditions
 }
 
 // closeHomes readies homes for their pages, and lists those that are not whole. A home that the
@@ -56,9 +64,12 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 	err := each(homes, func(i int, home *kestrelv1.BackupHome) (err error) {
 		cell, epoch := place(home.Name)
 		state := s.accounts[cell].home(home.Name)
-		attempt := attemptOf(state, source, intake.Floor+home.Edition)
+		if home.Edition > 0 && servesAnEdition(state, source, intake.Floor) {
+			return nil
+		}
+		attempt := attemptOf(state, source, intake.Floor)
 		// The revision leaps too, so a watcher that resumes from before is told to list again.
-		page := &wire.ExportPage{Source: stamp(source, attempt), Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
+		page := &wire.ExportPage{Source: stamp(source, attempt) + home.Edition, Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
 		if present := s.holders[home.Name].state; present != nil && present.Phase == wire.HomeState_SERVING {
 			page.Revision = max(page.Revision, present.Revision+refillLeap)
 		}
@@ -77,7 +88,7 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 		case state.Phase == wire.HomeState_REFUSED:
 			return refusef("%v is no longer to take home %s: try again", cell, home.Name)
 		case state.Restoring && !home.Lost:
-			open[i] = &kestrelv1.Intake_Home{Name: home.Name, Cell: uint64(cell), Epoch: state.Epoch, Installed: state.Installed, Attempt: attempt}
+			open[i] = &kestrelv1.Intake_Home{Name: home.Name, Cell: uint64(cell), Epoch: state.Epoch, Installed: state.Installed, Attempt: attempt, Edition: home.Edition}
 		}
 		return nil
 	})
@@ -96,7 +107,7 @@ func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePage
 	if request.Page == nil || request.Page.Home != home.GetName() || !cell.IsCell() {
 		return nil, invalidf("the request names no page of a home")
 	}
-	page := &wire.ExportPage{After: request.Page.After, Next: request.Page.Next, Source: stamp(request.Source, home.Attempt), Restore: true}
+	page := &wire.ExportPage{After: request.Page.After, Next: request.Page.Next, Source: stamp(request.Source, home.Attempt) + home.Edition, Restore: true}
 	if len(request.Page.Hosts) > 0 {
 		page.Hosts = &hostwire.HostList{}
 		if err := page.Hosts.UnmarshalVT(request.Page.Hosts); err != nil {

@@ -159,7 +159,7 @@ func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, err
 	}
 	for _, home := range request.Summary.Homes {
-		if state := s.holders[home.Name].state; state.GetRecords() > 0 && !filledBy(state, request.Source, floor+home.Edition) && !state.Restoring && !home.Lost {
+		if state := s.holders[home.Name].state; state.GetRecords() > 0 && !filledBy(state, request.Source, floor, home.Edition) && !state.Restoring && !home.Lost {
 			return nil, refusef("home %s has %s, and a restore overwrites none", home.Name, overview.Count(int(state.Records), "record"))
 		}
 	}
@@ -170,7 +170,7 @@ func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginResto
 func (k *Keeper) checkShortages(ctx context.Context, s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64) error {
 	filling := map[group.ID]bool{}
 	for _, home := range request.Summary.Homes {
-		if h := s.holders[home.Name]; home.Records > 0 && s.answers(h.cell) && (h.state.GetRestoring() || !filledBy(h.state, request.Source, floor+home.Edition)) {
+		if h := s.holders[home.Name]; home.Records > 0 && s.answers(h.cell) && (h.state.GetRestoring() || !filledBy(h.state, request.Source, floor, home.Edition)) {
 			filling[h.cell] = true
 		}
 	}
@@ -221,8 +221,9 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 	}
 	change.RestoresMore = (request.More || !listsAll(request.Summary)) && change.Restored != 0
 	// The cluster that made the backup may have removed quotas since, and so may another after its restore.
-	foreign := request.Summary.GetIncarnation() != root.Incarnation && change.FenceFloor != 0
-	if root.Quotas == nil || root.AwaitsRestore || foreign {
+	madeBy := request.Summary.GetIncarnation()
+	first := madeBy != 0 && madeBy != root.Incarnation && root.Restored == 0
+	if root.Quotas == nil || root.AwaitsRestore || first {
 		// Of two for one prefix, the later stays.
 		both := slices.Concat(request.Summary.GetQuotas(), quota.Public(root.Quotas))
 		var err error

@@ -22,7 +22,7 @@ func bytesByCell(s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64
 	}
 	for _, home := range request.Summary.Homes {
 		h := s.holders[home.Name]
-		if filledBy(h.state, request.Source, floor+home.Edition) {
+		if filledBy(h.state, request.Source, floor, home.Edition) {
 			continue
 		}
 		cells := []uint64{uint64(h.cell)}

@@ -25,7 +25,7 @@ func attemptsOf(recovery *wire.RetiredCell) []*wire.RetiredCell {
 
 // halfFilled reports whether some attempt of a recovery has begun to fill a home.
 func halfFilled(recovery *wire.RetiredCell, state *wire.HomeState) bool {
-	return state.GetRestoring() && slices.ContainsFunc(attemptsOf(recovery), func(r *wire.RetiredCell) bool { return filledBy(state, recovery.Source, r.Floor) })
+	return state.GetRestoring() && slices.ContainsFunc(attemptsOf(recovery), func(r *wire.RetiredCell) bool { return filledBy(state, recovery.Source, r.Floor, 0) })
 }
 
 // halfRecovered reports whether a home waits for the rest of a salvage, whose file may be lost.

@@ -214,7 +214,7 @@ func (t *takeover) begun(cell group.ID, home *kestrelv1.BackupHome, state *wire.
 	if home.Lost {
 		return awaited(state)
 	}
-	return filledBy(state, t.recovery.Source, t.recovery.Floor)
+	return filledBy(state, t.recovery.Source, t.recovery.Floor, 0)
 }
 
 // cellStep is a step for one cell to take.

@@ -183,6 +183,13 @@ func ResumeChanges(path string, source uint64) (_ *Changes, cursor map[string]st
 	if err := replaceFrom(file, s.lastMark, unsure); err != nil {
 		return nil, nil, err
 	}
+	if s.lostHead {
+		// The feed gives again whatever the file lacks.
+		s.synced = s.end
+		if _, err := file.WriteAt(head(source, s.synced), 0); err != nil {
+			return nil, nil, err
+		}
+	}
 	return &Changes{file: file, source: source, hasHead: s.synced > 0, buffer: bufio.NewWriterSize(file, bufferBytes), asOf: s.asOf.Unix()}, cursor, nil
 }
 

@@ -83,6 +83,8 @@ func TestACopyThatIsCutShortIsRefusedUnlessPartIsAskedFor(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	require.ErrorIs(t, mergeError(base, path), ErrPartial)
 	require.Len(t, recordsIn(t, merged(t, base, path, true)), 3)
+	resumed(t, path, base, func(*Changes) {})
+	require.Len(t, recordsIn(t, merged(t, base, path, false)), 3)
 }
 
 func TestChangesOfRelease060ResumeAndSplitNoBundle(t *testing.T) {

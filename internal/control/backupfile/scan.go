@@ -28,10 +28,15 @@ type scanned struct {
 	synced int64
 	// damage is set if anything but a torn end is wrong with the frames.
 	damage error
+	// lostHead says that the head's length cannot be read.
+	lostHead bool
 }
 
 // lack says why the file may be without changes that were once saved in it, or is nil.
 func (s scanned) lack() error {
+	if s.damage == nil && s.lostHead {
+		return fmt.Errorf("%w, so it cannot tell whether %w", damagedf("its first block is damaged"), ErrPartial)
+	}
 	if s.damage == nil && s.end < s.synced {
 		return fmt.Errorf("%w, so %w", damagedf("only %d of its %d bytes are there, as in a copy that was cut short", s.end, s.synced), ErrPartial)
 	}
@@ -87,9 +92,7 @@ func scanHead(file *os.File, source uint64) (s scanned, _ error) {
 		return s, nil
 	}
 	s.end, s.synced = int64(headBytes), int64(firstStamp(found, source)&^lengthFlag)
-	if s.synced == 0 || !bytes.Equal(found, head(source, s.synced)) {
-		s.damage = fmt.Errorf("%w, so it cannot tell whether %w", damagedf("its first block is damaged"), ErrPartial)
-	}
+	s.lostHead = s.synced == 0 || !bytes.Equal(found, head(source, s.synced))
 	return s, nil
 }
 

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,8 @@ func TestEachEventIsOneChange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, mirror := newCell(t), map[string]event{}
 		for seen, steps := 0, 0; steps < 300; steps++ {
-			c.command(drawCommand(t, c))
+			command := drawCommand(t, c)
+			c.command(command)
 			h := c.homes["h"]
 			for ; seen < h.events.len(); seen++ {
 				e := *h.events.at(seen)
@@ -25,6 +27,10 @@ func TestEachEventIsOneChange(t *testing.T) {
 					seen++
 					require.Equal(t, event{kind: wire.Event_OWNER, joined: true, key: e.key, owner: e.owner, version: 1, fence: e.fence, bundle: e.bundle, pool: e.pool}, *h.events.at(seen))
 					require.NotEmpty(t, e.owner)
+					require.True(t, slices.ContainsFunc(command.Operations, func(o *wire.Operation) bool {
+						asked := o.GetAcquire()
+						return len(asked.GetCreate()) > 0 && asked.Bundle == e.bundle && asked.Controller.GetPool() == e.pool
+					}), "nobody asked for the labels of %+v", e)
 				case e.kind == wire.Event_OWNER && e.owner != "":
 					require.Greater(t, e.fence, before.fence, "%s is granted", e.key)
 				default:

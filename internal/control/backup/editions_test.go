@@ -1,0 +1,30 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/wire"
+)
+
+func TestOnlyAClustersFirstRestoreAddsQuotas(t *testing.T) {
+	summary := &kestrelv1.BackupSummary{Incarnation: 1, Quotas: []*kestrelv1.Quota{{Prefix: "*/billing/", Records: new(uint64(2))}}}
+	for restored, quotas := range map[uint64]int{0: 1, 99: 0} {
+		root := &wire.Map{Incarnation: 2, Restored: restored, Quotas: &wire.Quotas{Version: 2}}
+		change, err := planRestore(nil, root, &kestrelv1.BeginRestoreRequest{Source: 99, Generation: 2, Summary: summary})
+		require.NoError(t, err)
+		require.Len(t, change.Quotas.GetList(), quotas)
+	}
+}
+
+func TestOnlyAHomeThatServesRecordsIsFilledByAnotherEdition(t *testing.T) {
+	const source, floor = 99, 1 << 44
+	earlier := stamp(source, floor) + 5
+	require.True(t, filledBy(&wire.HomeState{Source: earlier, Records: 1}, source, floor, 6))
+	require.False(t, filledBy(&wire.HomeState{Source: earlier, Records: 1}, source, floor, 0), "without its changes it is another backup")
+	require.False(t, filledBy(&wire.HomeState{Source: earlier, Records: 1}, source, 2*floor, 6))
+	require.False(t, filledBy(&wire.HomeState{Source: earlier, Records: 1, Restoring: true}, source, floor, 6))
+	require.False(t, filledBy(&wire.HomeState{Source: earlier}, source, floor, 6))
+}
