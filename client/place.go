@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/shared/table"
@@ -25,8 +26,8 @@ const (
 	placeWidest = 1024
 	// A home is passed over once so many of its hosts were refused. A quota or a certificate may concern only a few.
 	placeRefusals = 8
-	// An attempt gives way to other homes when it has used one of so many parts of the time that was left.
-	placeShares = 3
+	// An attempt gives way to other homes after placePatience. Each that does so doubles it, since all may be as slow.
+	placePatience = limits.RequestTimeout / 3
 )
 
 // Place finds a host that matches a query and has enough left, and does [Session.Reserve] there. With an order it
@@ -60,12 +61,13 @@ type placing struct {
 	// refusals counts the latter by home.
 	refusals map[string]int
 	// refusal is what the call says if no other host takes the work.
-	refusal error
-	made    attempts
+	refusal  error
+	made     attempts
+	patience time.Duration
 }
 
 func newPlacing(q Query, search searchFunc, reserve reserveFunc) *placing {
-	return &placing{query: q, search: search, reserve: reserve, full: map[string]bool{}, refused: map[string]bool{}, refusals: map[string]int{}}
+	return &placing{query: q, search: search, reserve: reserve, full: map[string]bool{}, refused: map[string]bool{}, refusals: map[string]int{}, patience: placePatience}
 }
 
 func (p *placing) run(ctx context.Context) (Host, *Lease, error) {
@@ -144,9 +146,8 @@ func (p *placing) try(ctx context.Context, host Host) (*Lease, error) {
 	attempt, giveWay := context.WithCancel(ctx)
 	defer giveWay()
 	// A home that is only slow keeps all the time, unless another has room.
-	deadline, _ := ctx.Deadline()
 	elsewhere := p.nextQuery(home)
-	overdue := time.AfterFunc(time.Until(deadline)/placeShares, func() {
+	overdue := time.AfterFunc(p.patience, func() {
 		if answer, err := p.search(attempt, elsewhere); err == nil && len(answer.Hosts) > 0 {
 			giveWay()
 		}
@@ -163,6 +164,7 @@ func (p *placing) try(ctx context.Context, host Host) (*Lease, error) {
 		p.refusal, p.refused[host.ID] = p.made.outcome(err), true
 		if p.refusals[home]++; attempt.Err() != nil {
 			p.refusals[home] = placeRefusals
+			p.patience *= 2
 		}
 	}
 	return nil, nil

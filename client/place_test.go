@@ -29,7 +29,7 @@ func hostsIn(home string, count int) (hosts []Host) {
 
 func reserveByHome(ctx context.Context, host Host) (*Lease, error) {
 	home, _ := host.Label("reserve_in")
-	if !sleep.For(ctx, cmp.Or(map[string]time.Duration{"dead": time.Hour, "slow": 10 * time.Second}[home], 50*time.Millisecond)) {
+	if !sleep.For(ctx, cmp.Or(map[string]time.Duration{"dead": time.Hour, "slow": 10 * time.Second, "far": 6 * time.Second, "remote": 6 * time.Second, "distant": 6 * time.Second, "yonder": 6 * time.Second}[home], 50*time.Millisecond)) {
 		return nil, cmp.Or(map[string]error{"dead": ErrUnknown}[home], ErrRefused)
 	}
 	if err := map[string]error{"full": ErrHeld, "quota": ErrOverQuota, "unknown": ErrInvalid}[home]; err != nil {
@@ -52,6 +52,7 @@ func TestPlacingGetsPastTheBestHostsAndSaysFullOnlyIfItKnows(t *testing.T) {
 		"the best have no home":    {hosts: append(hostsIn("unknown", 5000), free...)},
 		"the best home is dead":    {hosts: append(hostsIn("dead", 100), free...)},
 		"the only home is slow":    {hosts: hostsIn("slow", 3)},
+		"every home is slow":       {hosts: slices.Concat(hostsIn("far", 1), hostsIn("remote", 1), hostsIn("distant", 1), hostsIn("yonder", 1))},
 		"the only home refuses":    {hosts: hostsIn("quota", 3), want: ErrOverQuota},
 		"all are full":             {hosts: hostsIn("full", 3), lag: 3 * time.Second, want: ErrHeld},
 		"some have yet to be seen": {hosts: hostsIn("full", 5000), lag: time.Hour, want: ErrRefused},
