@@ -123,3 +123,12 @@ func TestAHomeWithoutARegionNeedsOneNamed(t *testing.T) {
 	file := save(t, &kestrelv1.BackupSummary{Homes: []*kestrelv1.BackupHome{{Name: "later"}}}, &kestrelv1.BackupPage{Home: "later"})
 	start(t, 1, 1, 1).Expect(2, "does not say which region home later was in", "restore", file, "--generation", "1", "--dry-run")
 }
+
+func TestAFollowedBackupStillCannotBeginWhileAHomeIsClosed(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1)
+	lost := &kestrelv1.BackupSummary{Homes: []*kestrelv1.BackupHome{{Name: "lost", Region: "r0", Lost: true}}}
+	o.Expect(0, "Closed until", "restore", save(t, lost, &kestrelv1.BackupPage{Home: "lost"}), "--generation", "1")
+	o.Expect(0, "saved", "backup", filepath.Join(t.TempDir(), "plain"))
+	o.Expect(4, "home lost cannot be read", "backup", filepath.Join(t.TempDir(), "followed"), "--follow")
+}
