@@ -6,6 +6,7 @@
 - **Fix:** terms are grouped into eras of 2^32. A vouch counts only once its replica has pledged to an election in a new era, and a cell raises its fences by 2^26 for each era as it applies that era's first command. A command by the winner would not do: it might die first, and its successor would know of no vouch.
 - **The step** allows for 67 million lost grants. A recovery without a survivor leaps 2^35, which stays above 511 such steps.
 - **Cost:** fences jump after every vouch, a true one too. They do so from format 7 on.
-- **Still open:** the write is lost, and a lease that only the lost entries had ended is valid again. The case stays a known issue, and [no design avoids it](../impossible-recoveries.md#a-wrong-vouch).
+- **Still open:** the write is lost, which [no design avoids](../impossible-recoveries.md#a-wrong-vouch). And a lease that only the lost entries had ended is valid again.
+  That is a choice: ending every lease at every vouch would avoid it, at the cost of all leases after a true one.
 - **Also open:** fences can still fall if the lost entries hold another vouch, or the arrival of a home with higher fences.
 - **Tests:** `cases/media/wrong-vouch-repeats-fence`, `TestEachEraRaisesTheFencesOnce`, `TestAVouchCountsOnlyInANewEraAndNeedsForceAgainstASuspicion`.

@@ -44,7 +44,10 @@ func openMark(path, owner string, log *slog.Logger) (*mark, error) {
 	if err != nil {
 		return nil, fmt.Errorf("identify this boot: %w", err)
 	}
-	m := &mark{words: &markWords{}, boot: xxhash.Sum64String(boot), owner: xxhash.Sum64String(owner)}
+	m := &mark{words: &markWords{}, boot: xxhash.Sum64String(boot)}
+	if owner != "" {
+		m.owner = xxhash.Sum64String(owner)
+	}
 	switch m.memory, err = mapMark(path); {
 	case err == nil:
 		m.words = (*markWords)(unsafe.Pointer(&m.memory[0]))

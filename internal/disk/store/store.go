@@ -28,7 +28,7 @@ var ErrCorrupt = errors.New("the replica's files are corrupt")
 // Config says where a store lives and whom it reports to.
 type Config struct {
 	Dir, MarkFile string
-	// MarkOwner names the cluster and the site.
+	// MarkOwner names the cluster and the site. It is empty if the mark's folder does, so that no other node can have written there.
 	MarkOwner string
 	// DurableMark says that the mark's file is on a second device, and is to be synced.
 	DurableMark bool

@@ -70,6 +70,15 @@ func CheckDurableMarks(dir, dataDir string) error {
 
 func (h *Host) markOwner() string { return h.ClusterID + "." + h.Site }
 
+// ownerInMarks is empty for a folder that is named after the cluster and the site, as the default is. The marks that
+// release 0.6.0 has left there name no owner, and are this node's all the same.
+func (h *Host) ownerInMarks() string {
+	if strings.HasSuffix(h.MarkDir, "-"+filepath.Join(h.ClusterID, h.Site)) {
+		return ""
+	}
+	return h.markOwner()
+}
+
 // claimMarkDir returns a folder that no other node keeps marks in. The first to come has mark_dir itself, which is where
 // release 0.6.0 looks. Any other has one of its own within that.
 func claimMarkDir(dir, owner string) string {

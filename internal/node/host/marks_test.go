@@ -46,3 +46,9 @@ func TestExposuresAreSavedAsTheyAreCounted(t *testing.T) {
 		require.NoError(t, e.add(lineage.Exposures{Disks: 2, Proofs: 1}, wal.Once))
 	}
 }
+
+func TestMarksInTheDefaultFolderNeedNoOwner(t *testing.T) {
+	for dir, owner := range map[string]string{"/dev/shm/kestrel-abc/nyc": "", "/run/marks/nyc": "abc.nyc"} {
+		require.Equal(t, owner, (&Host{Config: Config{ClusterID: "abc", Site: "nyc", MarkDir: dir}}).ownerInMarks())
+	}
+}

@@ -33,7 +33,7 @@ func (r *runner) open() (*store.Store, error) {
 		return nil, err
 	}
 	disk, err := store.Open(store.Config{
-		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), MarkOwner: h.markOwner(), DurableMark: h.DurableMarkDir != "", Logger: r.log, Finished: r.do, Failed: r.fail,
+		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), MarkOwner: h.ownerInMarks(), DurableMark: h.DurableMarkDir != "", Logger: r.log, Finished: r.do, Failed: r.fail,
 		Shared: h.resources.disk, SavePast: r.savePast, ReplayBytes: h.resources.replayBytes, PostscriptAfter: postscriptAfter,
 	})
 	if err != nil {
