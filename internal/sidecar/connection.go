@@ -188,6 +188,7 @@ func (c *connection) open(r *request) error {
 	ctx, cancel := c.bound(r)
 	defer cancel()
 	s := &session{beliefs: newBeliefs(c.out, r), pulse: newPulse(), connected: c.life}
+	s.queueing, s.leaveQueues = context.WithCancel(context.Background())
 	// No event may overtake the answer.
 	s.beliefs.mu.Lock()
 	defer s.beliefs.mu.Unlock()

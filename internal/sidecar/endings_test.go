@@ -84,6 +84,23 @@ func aStoppingSidecarWaitsForTheWork(s scene) {
 	p.event("released")
 }
 
+func aStoppingSidecarEndsWaitsInQueues(s scene) {
+	_, err := s.rival(client.Controller{}).TryAcquire(s.Context(), s.key)
+	require.NoError(s, err)
+	p := s.program(3 * time.Second)
+	job := p.take("acquire", object{"key": s.key + "-job"})[0]
+	waiting := p.send("acquire", object{"key": s.key, "wait": true})
+	require.Eventually(s, func() bool { return len(s.record().Queue) == 1 }, patience, 10*time.Millisecond)
+	go s.stop()
+	answer, _ := p.answer(waiting)
+	require.Equal(s, "refused", answer.Error)
+	answer, _ = p.answer(p.send("acquire", object{"key": s.key, "wait": true}))
+	require.Equal(s, "refused", answer.Error)
+	p.must("put", job.with(object{"value": []byte("last words")}))
+	p.send("finished", job.with(object{}))
+	p.event("released")
+}
+
 func TestTheNextSidecarCancelsWhatTheLastLeftUnanswered(t *testing.T) {
 	const key = "r0-s0/queued"
 	cluster := kestreltest.Start(t)

@@ -46,6 +46,7 @@ func TestProtocol(t *testing.T) {
 		"withdraw-held":  aWithdrawalLeavesWhatWasHeldBefore,
 		"large-bundle":   aLargeBundlesValuesGoAhead,
 		"stop-in-work":   aStoppingSidecarWaitsForTheWork,
+		"stop-in-queue":  aStoppingSidecarEndsWaitsInQueues,
 		"bad-input":      badInputCostsNoLease,
 	} {
 		running.Go(func() {

@@ -20,8 +20,11 @@ type session struct {
 	program *process
 	// connected ends with the connection.
 	connected context.Context
-	closed    atomic.Bool
-	log       *slog.Logger
+	// queueing ends when a stopping sidecar lets no call wait any longer for another owner.
+	queueing    context.Context
+	leaveQueues context.CancelFunc
+	closed      atomic.Bool
+	log         *slog.Logger
 }
 
 // sessionSteps are taken in the order in which they come, and never wait.
@@ -79,7 +82,7 @@ func (s *session) acquire(ctx context.Context, r *request) (any, error) {
 		options = append(options, client.IfExists())
 	}
 	if r.Wait {
-		return s.granted(s.Acquire(ctx, r.Key, options...))
+		return s.queue(ctx, func(ctx context.Context) (*client.Lease, error) { return s.Acquire(ctx, r.Key, options...) })
 	}
 	return s.granted(s.TryAcquire(ctx, r.Key, options...))
 }
@@ -95,7 +98,18 @@ func (s *session) create(ctx context.Context, r *request) (any, error) {
 }
 
 func (s *session) request(ctx context.Context, r *request) (any, error) {
-	return s.granted(s.Request(ctx, r.Key))
+	return s.queue(ctx, func(ctx context.Context) (*client.Lease, error) { return s.Request(ctx, r.Key) })
+}
+
+// queue makes a call that could wait for ever.
+func (s *session) queue(ctx context.Context, wait func(context.Context) (*client.Lease, error)) (any, error) {
+	if s.queueing.Err() != nil {
+		return nil, fmt.Errorf("%w: the sidecar is stopping", client.ErrRefused)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.queueing, cancel)()
+	return s.granted(wait(ctx))
 }
 
 func (s *session) granted(lease *client.Lease, err error) (any, error) {
@@ -157,6 +171,9 @@ func (s *session) prepareHandoff(ctx context.Context, r *request) (any, error) {
 // A program's own close cannot wait so, since it may come from that very work.
 func (s *session) awaitWork() {
 	s.beliefs.recallAll()
+	// Work that waits in a queue cannot see its recall.
+	leave := time.AfterFunc(s.beliefs.timeLeft(), s.leaveQueues)
+	defer leave.Stop()
 	// After an error the other records pass on with the close.
 	drain := time.AfterFunc(slowWork, func() { _ = s.Drain(s.connected) })
 	defer drain.Stop()

@@ -1,9 +1,8 @@
-# A short timeout made a close hang up on its own work
+# A sidecar's short timeout cut a close short
 
-**Open.**
-
-- **Found by** an independent model-run test (`cases/runtimes/short-timeout-cuts-close-short`).
-- **Showed:** with a sidecar's `--timeout 2s` and a TTL of 10 s, Python's `close` raised `Unknown`. The work's last write, 4 s after its recall, was refused, and the heir waited 9.4 s. With 0.6.0's library that write is saved.
-- **Breaks:** a close gives the work 5 s.
-- **Cause:** `Call.patience` gives a close the usual time, and the library then hangs up. The sidecar's close first waits for up to a TTL, outside its timeout. Java's `Request.patienceMillis` has the same rule.
-- **Suggested fix:** add the longest TTL to the patience of a close.
+- **Found by** an independent model-run test (`cases/runtimes/short-timeout-cuts-close-short`). No release had it.
+- **Showed:** with `--timeout 3s`, a TTL of 10 s and 4 s of last work, Python's `close` raised `Unknown` and the last write was refused. Java had the same rule.
+- **Cause:** [each call had been given the sidecar's timeout](python-call-outlasts-timeout.md), but a close first waits up to a TTL and 5 s for the work.
+- **Fix:** the libraries leave a close's limit to the sidecar, as in 0.6.0. They still give up a sidecar that is silent for 14 s.
+- **Cost:** a close can outlast `--timeout`.
+- **Tests:** `test_a_close_outlasts_the_timeout_of_other_calls`, and Java's `aCloseHasTimeForTheLongestTtlAndTheWorkWhateverTheTimeout`.

@@ -38,7 +38,7 @@ _BELIEVED = 31 / 32
 class Session:
     """A running controller. Two threads renew it and read its events until it is closed.
 
-    The ttl is how many seconds it may be silent before it loses its leases. The default is 1.7.
+    The ttl is how many seconds it may be silent before it loses its leases. The default is the fleet's.
 
     It belongs to the process that opened it. In a forked child its leases are lost, its requests are
     refused, and closing or releasing does nothing.

@@ -6,6 +6,7 @@ import sys
 import threading
 from asyncio import CancelledError
 from collections.abc import Callable
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -191,6 +192,17 @@ class FailureTest(QuietTest):
                 lambda: [each["id"] for each in car.asked("withdraw")] == [car.asked("acquire")[1]["id"]]
             )
             self.assertFalse(waiting.done())
+
+    def test_a_close_outlasts_the_timeout_of_other_calls(self) -> None:
+        with ThreadPoolExecutor() as threads, StandIn() as car:
+            session, car.unanswered = car.open(), {"close", "wait_standby"}
+            closing = threads.submit(session.close)
+            eventually(lambda: car.asked("close"))
+            later = threads.submit(session.wait_standby)
+            while not futures.wait([later], 0.01).done:
+                car.seconds += 1
+            car.send(id=car.asked("close")[0]["id"], result=None)
+            closing.result(40)
 
     def test_no_pulse_waits_for_the_date(self) -> None:
         wait = threading.Event.wait

@@ -16,6 +16,8 @@ from .wire import Message, error_of
 _ids = itertools.count(1)
 # A call that gives up takes up to a second to leave its queue.
 _LEAVING_SECONDS = 1.5
+# These wait for work. The sidecar limits a close, and a link gives up a silent sidecar.
+_ENDLESS = {"request", "drain", "close"}
 
 
 class Call:
@@ -40,7 +42,7 @@ class Call:
         """Return how many seconds the call may take."""
         if "timeout_ms" in self.request:
             return float(self.request["timeout_ms"] / 1000 + _LEAVING_SECONDS)
-        return math.inf if self.request.get("wait") or self.request["call"] in ("request", "drain") else usual
+        return math.inf if self.request.get("wait") or self.request["call"] in _ENDLESS else usual
 
     def finish(self, answer: Message) -> None:
         self.settle()

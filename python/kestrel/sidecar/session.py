@@ -31,7 +31,8 @@ class Session:
 
     pool names who inherits its records, and capacity is how many of the pool's it may inherit. With
     failback it takes back what an earlier session of its name and site lost. With declines, a record that
-    came unasked and was never used returns to the pool that it came from. ttl is in seconds.
+    came unasked and was never used returns to the pool that it came from. ttl is in seconds, and by default
+    the fleet's.
 
     work runs in a thread of its own for each lease, and must return once that is not held. It runs again
     if the lease resumes, or a second after it has raised. notify gets every event in order, from one

@@ -32,7 +32,7 @@ public final class Controller {
         this.name = name;
     }
 
-    /** Sets how long the program may be silent before it loses its leases: 0.5 to 10 s, and 1.7 s by default. */
+    /** Sets how long the program may be silent before it loses its leases: 0.5 to 10 s, by default the fleet's. */
     public Controller ttl(Duration value) {
         ttl = Objects.requireNonNull(value);
         return this;

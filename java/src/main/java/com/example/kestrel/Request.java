@@ -10,7 +10,8 @@ final class Request {
     private static final int MAX_BYTES = 8 << 20;
     /** A call that gives up takes up to a second to leave its queue. */
     private static final long LEAVING_MILLIS = 1_500;
-    private static final Set<String> ENDLESS = Set.of("request", "drain");
+    /** These wait for work. The sidecar limits a close, and a link gives up a silent sidecar. */
+    private static final Set<String> ENDLESS = Set.of("request", "drain", "close");
 
     private final JsonObject fields = new JsonObject();
     private long id;
