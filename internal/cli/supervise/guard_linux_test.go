@@ -105,6 +105,21 @@ func TestAResumeLeavesAnInnerProgramToItsOwnGuard(t *testing.T) {
 	inner.Stop()
 }
 
+func TestAResumeLeavesNoProgramToAGuardOf060(t *testing.T) {
+	g, stepUntil := guarding(t)
+	folder := t.TempDir()
+	script := `trap '' USR1; sh -c ': >up; until [ -e go ]; do :; done; : >on; sleep 600' & wait`
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "guard"), []byte(script), 0o600))
+	require.NoError(t, (&exec.Cmd{Path: "/bin/sh", Args: []string{"lease-guard", "guard"}, Dir: folder}).Start())
+	stepUntil(exists(filepath.Join(folder, "up")))
+	g.until = 0
+	g.step()
+	require.Empty(t, g.resumable().guards)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "go"), nil, 0o600))
+	g.until = now() + time.Hour
+	stepUntil(exists(filepath.Join(folder, "on")))
+}
+
 // An inner hold's guard is one such tracer, but so is a debugger that lets the process run.
 func TestAProcessWithAnotherTracerStillGetsNoPin(t *testing.T) {
 	runtime.LockOSThread()

@@ -28,8 +28,9 @@ const (
 	StopTime = 4 * time.Second
 	// GuardCommand is the argument with which this executable must call [Guard].
 	GuardCommand = "guard"
-	// guardName keeps the guard from being killed by name together with the holder.
-	guardName = "lease-guard"
+	// guardName keeps the guard from being killed by name together with the holder. Its number
+	// tells an outer guard that this one takes resumeSignal, which those of 0.6.0 ignore.
+	guardName = "lease-guard-2"
 	// The holder passes on the lease's deadline at an interval between these, sooner as it nears.
 	shortestInterval, longestInterval = 10 * time.Millisecond, 200 * time.Millisecond
 )
