@@ -85,6 +85,7 @@ Owners were ended after 6 to 11 s without a write. We tried the table's third ro
 It then failed 5 of 6, and `stuttering-leader-excuses-lossy-owner` took 15.8 s. Those runs cannot tell the change from the crowding.
 
 Clients of 0.5.0 and Python's HTTP client pass no time on, so each of their moves still buys a trial. They bring no belief either.
+Of 150 such simulated owners at 60% loss, one took 17.3 s (`TestAClientThatPassesNoTimeOnStillGoesLateOnALossyWay`). None was late in the other five weathers.
 
 ## A fault that the traces showed besides
 
