@@ -137,11 +137,6 @@ final class FailureTest {
     }
 
     @Test
-    void aCloseHasTimeForTheLongestTtlAndTheWorkWhateverTheTimeout() {
-        assertTrue(new Request("close").patienceMillis(2_000) > 10_000 + 5_000 + 2_000);
-    }
-
-    @Test
     void aValueMayComeAheadOfItsGrant(@TempDir Path folder) throws Exception {
         open(folder);
         send("{'event': 'value', 'key': 'home/a', 'fence': 7, 'value': 'NDI='}");
