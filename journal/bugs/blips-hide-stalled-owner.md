@@ -8,5 +8,5 @@
 - **Cost:** with a TTL of over 5 s, an outage of over 3.4 s during a write can make a Go session try another node as the outage ends.
   Owners on whole paths kept their leases for 35 s of blips of 0.9 s, and for 50 s at 10% loss each way, or 25% with a TTL of 10 s.
 - **Left:** with a TTL of 10 s, a blip can hold up the last good renewal. Go took 11.5 and 13.9 s, and Python 15.2 s. That is one of the [pairs of faults](excuses-for-cut-owners.md) that can pass the 15 s.
-  With permits, 32 such Python owners took 13.0 to 15.0 s. With blips of 1.5 s in every 3 s one of eight took 16.8 s (`cases/failover/blips-hide-stalled-long-ttl`).
+  With permits, 32 such Python owners took 13.0 to 15.0 s. With blips of 1.5 s in every 3 s five of 24 took 16.1 to 19.1 s (`cases/failover/blips-hide-stalled-long-ttl`).
 - **Tests:** `TestBlipsHideAStallOnlyUntilAFailoverIsDue` in `client` and `test_late_renewals_hide_a_stall_only_until_a_failover_is_due` in `python/test_faults.py`, and the cases. All failed without the fix.
