@@ -29,7 +29,9 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 		for _, text := range texts {
 			old.await(text, func() bool {
 				saved, _ := os.ReadFile(changes)
-				return bytes.Contains(saved, []byte(text))
+				// The changes are begun first. A command that is killed before its backup appears takes a new one.
+				_, err := os.Stat(file)
+				return err == nil && bytes.Contains(saved, []byte(text))
 			})
 		}
 		require.NoError(t, command.Process.Kill())
