@@ -150,7 +150,9 @@ func (s *State) arrived(lot []*record) {
 // join follows the grant of a record that its owner has asked for. If that adds it to an inherited lot, it fails back
 // with the lot, and does not draw the lot to the heir.
 func (s *State) join(r *record) {
-	owed := func(mate *record) bool { return mate.inherited && mate.origin != "" && mate.owner.session == r.owner.session }
+	owed := func(mate *record) bool {
+		return mate.inherited && mate.origin != "" && mate.owner.session == r.owner.session
+	}
 	if i := slices.IndexFunc(r.mates(), owed); i >= 0 && s.has(joinersShareLots) {
 		s.reindex(r, func() { r.origin = r.mates()[i].origin })
 	}
