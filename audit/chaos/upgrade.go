@@ -3,6 +3,7 @@ package chaos
 import (
 	"errors"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -70,7 +71,11 @@ func (r *run) forgetSilent(sites []*launch.Site) {
 	if !r.SavedNoHosts || len(sites) == 0 {
 		return
 	}
-	defer r.log.End(r.log.Begin(record.Entry{Kind: record.Forget}), nil)
+	var names []string
+	for _, site := range sites {
+		names = append(names, site.Name)
+	}
+	defer r.log.End(r.log.Begin(record.Entry{Kind: record.Forget, Detail: strings.Join(names, " ")}), nil)
 	for _, site := range sites {
 		local, err := client.Dial([]string{site.Addr}, client.WithDialer(r.dial))
 		if r.check(err); err != nil {

@@ -51,7 +51,7 @@ const (
 	Upgrade Kind = "upgrade"
 	// Earlier says that the run began on an earlier release, which forgets a host after 15 s of silence.
 	Earlier Kind = "earlier"
-	// Forget is the operator's word that all silent hosts are gone, which ends an upgrade from a release that saved none.
+	// Forget is the operator's word that the silent hosts of the sites in Detail are gone, which ends an upgrade from a release that saved none.
 	Forget Kind = "forget"
 	// Stall says that the process did not run from Call to Return. It excuses nothing.
 	Stall Kind = "stall"

@@ -116,7 +116,7 @@ func (c *checker) checkCoverage(e *record.Entry, hosts map[string]*host, returne
 func (c *checker) declaredGone(h *host, at time.Duration) bool {
 	return slices.ContainsFunc(c.kinds[record.Forget], func(word *record.Entry) bool {
 		heard := h.heard(at - freshness)
-		return word.Call < at && (heard == nil || heard.Call < word.Return)
+		return slices.Contains(strings.Fields(word.Detail), h.site) && word.Call < at && (heard == nil || heard.Call < word.Return)
 	})
 }
 
