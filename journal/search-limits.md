@@ -15,7 +15,7 @@ The fleet receives the same in both. Either every retirement of a silent site le
 The flag would also say nothing that the operator did not know when retiring the site. So a reply now says whether its hosts are `enrolled`, and from then on no retirement forgets them.
 `TestHostsThatJoinACutOffSiteAreAwaitedAfterItsRetirementIfTheyWereToldSo` shows both sides.
 
-## A brief visit to a stand-in by a reporter that numbers no calls: it holds
+## A brief visit to a stand-in by a reporter that numbers no calls: it holds unless each report is synced
 
 A model-made review found that such hosts flag their own site for good, at 20 of 20 seeds, if they retire at a stand-in as soon as a search finds them there. Release 0.5.0 flagged at none.
 
@@ -59,7 +59,7 @@ They can see that two counts of time have met. That is [fixed](bugs/uptime-match
 ## A flagged answer with no old report: only by returning nothing
 
 A side with no witness that hands over any report hands over the same one if it all freezes just before. So only a side that returns no hosts is safe, and [waiting gave more old reports, not fewer](bugs/frozen-side-gives-old-reports.md).
-That design is possible, and was simulated. It ends search wherever a region is cut off, though no clock has stopped, and still leaves the frozen majority. It was not adopted.
+That design is possible, and was simulated. It ends search wherever a region is cut off, though no clock has stopped, and still leaves the frozen majority. It was not adopted: this is a trade-off, not an impossibility.
 The same holds for a query that trusts near clocks. Nodes do heed [every other sign](bugs/signs-of-a-freeze-ignored.md) that we know of: their date, the caller's, and their hosts' clocks.
 
 ## A host that only a lost disk knew: it holds while reports wait for no quorum

@@ -55,6 +55,32 @@ func TestAFileWithNoValuesCountsUnlessItMayBeBeingWritten(t *testing.T) {
 	}
 }
 
+func TestAFileWithNoValuesCountsOnceAnotherSuchHasReplacedIt(t *testing.T) {
+	for _, text := range []string{"", "# no alarms\n"} {
+		f := &valuesFile{id: "host", path: filepath.Join(t.TempDir(), "values.yaml")}
+		replace := func() error {
+			require.NoError(t, os.WriteFile(f.path+".new", []byte(text), 0o600))
+			require.NoError(t, os.Rename(f.path+".new", f.path))
+			_, err := f.read()
+			return err
+		}
+		require.ErrorIs(t, replace(), errUnsettled)
+		// This one was only being written.
+		require.NoError(t, os.WriteFile(f.path, []byte("gpus: 0"), 0o600))
+		require.ErrorIs(t, replace(), errUnsettled)
+		require.NoError(t, replace())
+		require.NoError(t, replace())
+	}
+}
+
+func TestALabelMayBeNamedLikeACapacity(t *testing.T) {
+	report, err := parseReport("host", []string{"uplink_capacity=10Gbps", "cores_capacity=8"}, nil)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"uplink_capacity": "10Gbps"}, report.Labels)
+	_, err = parseReport("host", []string{"cache_capacity=128Gi"}, nil)
+	require.ErrorContains(t, err, "write 128GiB")
+}
+
 func TestTextStaysTextAndWhatIsAmbiguousIsRefused(t *testing.T) {
 	report, err := parseReport("host", []string{"zone=1b", "sim=89990000111222333442", "reserve_in=42", "net=5G", "spare=1B", "cache=2kb", "disk_total=90071992547409930"}, nil)
 	require.NoError(t, err)

@@ -109,12 +109,12 @@ func parseValue(name, text string) (_ quantity.Quantity, isNumber bool, _ error)
 	if name == reservation.HomeLabel {
 		return quantity.Quantity{}, false, nil
 	}
-	if quantity.UnitOf(name) != quantity.Bytes && !strings.HasSuffix(name, reservation.CapacitySuffix) {
-		return quantity.ParseValue(text)
-	}
-	number, isNumber := quantity.Parse(text)
-	if !isNumber && strings.IndexAny(text, "0123456789") == 0 {
+	isSize := quantity.UnitOf(name) == quantity.Bytes
+	switch number, isNumber := quantity.Parse(text); {
+	case isNumber && (isSize || strings.HasSuffix(name, reservation.CapacitySuffix)):
+		return number, true, nil
+	case isSize && strings.IndexAny(text, "0123456789") == 0:
 		return number, false, fmt.Errorf("%q is not a number such as 32, 4GB or 128GiB", text)
 	}
-	return number, isNumber, nil
+	return quantity.ParseValue(text)
 }

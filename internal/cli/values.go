@@ -22,6 +22,9 @@ type valuesFile struct {
 	// last is the file as it was when it was last accepted, and hadValues whether it had any then.
 	last      fs.FileInfo
 	hadValues bool
+	// blank is the file in which the last read found no values, and blankWas how it was then. It is open so that it can be examined once replaced.
+	blank    *os.File
+	blankWas fs.FileInfo
 }
 
 func (f *valuesFile) read() (client.HostReport, error) {
@@ -29,9 +32,12 @@ func (f *valuesFile) read() (client.HostReport, error) {
 	if err != nil {
 		return client.HostReport{}, err
 	}
+	endedBlank := f.closeBlank(before)
 	report, err := readValues(f.id, f.path)
 	if errors.Is(err, yamlfile.ErrEmpty) {
-		if after, err := os.Stat(f.path); err != nil || !unchanged(before, after) || !f.meansNoValues(before) {
+		f.blank, _ = os.Open(f.path)
+		f.blankWas = before
+		if after, err := os.Stat(f.path); err != nil || !unchanged(before, after) || !endedBlank && !f.meansNoValues(before) {
 			return report, fmt.Errorf("%s: %w", f.path, errUnsettled)
 		}
 	} else if err != nil {
@@ -39,6 +45,17 @@ func (f *valuesFile) read() (client.HostReport, error) {
 	}
 	f.last, f.hadValues = before, err == nil
 	return report, nil
+}
+
+// closeBlank reports whether the blank file has been replaced without gaining values, so that its probe had none.
+func (f *valuesFile) closeBlank(current fs.FileInfo) bool {
+	if f.blank == nil {
+		return false
+	}
+	final, err := f.blank.Stat()
+	_ = f.blank.Close()
+	f.blank = nil
+	return err == nil && unchanged(f.blankWas, final) && !os.SameFile(final, current)
 }
 
 func unchanged(a, b fs.FileInfo) bool {

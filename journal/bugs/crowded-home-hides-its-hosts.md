@@ -1,8 +1,10 @@
 # A home with 30,000 reservations took no more work
 
-**Open.**
-
 - **Found by** an independent model-run test (`cases/placing/crowded-home-hides-its-hosts`).
 - **Showed:** with regions 250 ms apart and no fault, `kestrel reserve` refused 4 of 4 jobs though every host had room. With 3,000 reservations, or with 0.6.0, it placed all.
 - **Breaks:** a node follows 100,000 reservations in a home.
 - **Cause:** `Reserved` in `node/search/reserved.go` reads one page after another, each through a quorum, and has 6 s for all. Without a whole read no host has a `NAME_left`. 0.6.0 went by its last read, however old.
+- **Fix:** only the first page needs a quorum. The nearest replica gives the rest, if it is of the same cell and has applied as much.
+- **Cost:** a page is asked for twice if that replica is behind.
+- **Test:** `TestReservationsNeedAQuorumOnlyUntilTheNearestReplicaHasCaughtUp`.
+- **Left open:** a site with no replica nearby still pays a round trip for each page. By arithmetic, at 250 ms it follows about 20,000 reservations, and past that its queries for room are flagged. A longer limit would pass old amounts off as fresh.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/clock"
@@ -140,10 +141,32 @@ func (s *Service) addLeft(report *gossip.Report, builder *table.Builder) {
 
 // Reserved lists a home's reservations.
 func (r *Routed) Reserved(ctx context.Context, home string) (Reserved, error) {
+	return listReserved(home, func(query route.CellQuery) (*wire.Answer, group.ID, error) {
+		return r.Caller.QueryHome(ctx, home, query)
+	})
+}
+
+// listReserved reads the first page through a quorum, and the rest from the nearest replica if that is no older.
+func listReserved(home string, ask func(route.CellQuery) (*wire.Answer, group.ID, error)) (Reserved, error) {
+	var confirmed *wire.Answer
+	var confirmedBy group.ID
+	page := func(query *wire.Query) (*wire.Answer, error) {
+		if confirmed != nil {
+			near, cell, err := ask(route.CellQuery{Query: query, Stale: true})
+			if err == nil && near.Code == wire.Code_OK && cell == confirmedBy && near.Index >= confirmed.Index {
+				return near, nil
+			}
+		}
+		answer, cell, err := ask(route.CellQuery{Query: query})
+		if confirmed == nil || cell != confirmedBy {
+			confirmed, confirmedBy = answer, cell
+		}
+		return answer, err
+	}
 	reserved, after := Reserved{}, ""
 	for range ledgerPages {
 		list := &wire.ListQuery{Prefix: reservation.HomePrefix(home), After: after}
-		answer, _, err := r.Caller.QueryHome(ctx, home, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_List{List: list}}})
+		answer, err := page(&wire.Query{Kind: &wire.Query_List{List: list}})
 		if err != nil {
 			return nil, err
 		}

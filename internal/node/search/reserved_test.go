@@ -9,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire"
 )
 
 func TestWhatIsLeftOfAHostIsGivenOnlyWhileItsHomeIsRead(t *testing.T) {
@@ -51,4 +53,19 @@ func TestWhatTheNodeAddsToAReportCountsTowardsNoLimit(t *testing.T) {
 	}
 	_, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: reading(ctx, t, s), Hosts: []*kestrelv1.HostReport{host}})
 	require.NoError(t, err)
+}
+
+func TestReservationsNeedAQuorumOnlyUntilTheNearestReplicaHasCaughtUp(t *testing.T) {
+	var stale []bool
+	script := []struct {
+		cell  group.ID
+		index uint64
+	}{{1, 10}, {1, 9}, {1, 12}, {1, 10}, {2, 99}, {2, 99}, {2, 99}}
+	_, err := listReserved("nyc", func(query route.CellQuery) (*wire.Answer, group.ID, error) {
+		step := script[len(stale)]
+		stale = append(stale, query.Stale)
+		return &wire.Answer{Index: step.index, More: len(stale) < len(script)}, step.cell, nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true, false, true, true, false, true}, stale)
 }

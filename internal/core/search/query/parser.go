@@ -3,7 +3,6 @@ package query
 import (
 	"math"
 	"slices"
-	"strconv"
 
 	"example.com/kestrel/internal/shared/quantity"
 	"example.com/kestrel/internal/shared/table"
@@ -255,11 +254,6 @@ func (p *parser) member(term *condition) error {
 	next := p.value()
 	if next.kind != tokenQuoted && (next.kind != tokenWord || table.IsKeyword(next.text)) {
 		return next.errorf("expected a value, found %v", next.token)
-	}
-	exact := strconv.FormatFloat(next.Value, 'f', 0, 64) == next.text
-	if next.isNumber && !exact && quantity.UnitOf(term.name) == quantity.Plain {
-		// What a report would not take for a number equals only its text.
-		_, next.isNumber, _ = quantity.ParseValue(next.text)
 	}
 	term.include(next)
 	return nil

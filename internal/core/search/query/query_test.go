@@ -49,7 +49,9 @@ var verdicts = map[string]bool{
 	"arch = arm64": true, "arch in (amd64, 'arm64')": true, "arch not in (arm64)": false, "arch = ARM64": false,
 	"rack = 12": true, "rack > 11": false, `note = "it's \"on\""`: true, `cpu in (1, 50)`: true,
 	"exists arch": true, "gpu exists": false, "not exists(gpu)": true, "gpu not exists": true,
-	"zone = 1b": false, "sim = 89990000111222333442": false, "sim > 80000000000000000001": true, "ram_free = 4294967296b": true,
+	// Agents of 0.6.0 report such words as numbers.
+	"zone = 1b": true, "zone != 1b": false, "sim = 89990000111222333441": true,
+	"zone = '1b'": false, "sim = '89990000111222333442'": false, "sim > 80000000000000000001": true, "ram_free = 4294967296b": true,
 	"gpu != t4": true, "gpus < 1": false, "not gpus < 1": true,
 	"cpu > 90 or cpu < 60 and arch = x": false, "(cpu > 90 || cpu < 60) && !(arch = x)": true,
 	"site = s1 and region in (r1) and id = h1": true, "site = s2": false,
