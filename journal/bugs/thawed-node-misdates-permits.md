@@ -8,4 +8,4 @@
 - **Failed attempt:** at first the touches of a client that gives no clock were not dated at all. We missed what that cost, because we had given the tests' controllers a clock.
   An independent model-run test found that 0.6.0's library then kept records for up to 25.6 s on slow links. The package's tests now run with both kinds of controller.
 - **Rejected:** having the answer say how the cell dated the touch. Each voter has dates of its own, and only one answers.
-- **Tests:** `TestAThawedNodeDatesNoTouchTooEarly`. Over 1,000 seeds of each of the eight worst weathers, three owners went past 15 s without a write, before and after. One of the three is another: seed 298 at 40% loss, for seed 749 on flapping links.
+- **Tests:** `TestAThawedNodeDatesNoTouchTooEarly`. Over 1,000 seeds of each of the eight worst weathers, three owners went past 15 s without a write, before and after. Seed 749 on flapping links is now in time, and seed 298 at 40% loss, which was, takes 15.9 s.

@@ -81,6 +81,12 @@ func (p *held) supported() uint64 {
 // falters reports whether there is a permit, and its supports cannot be relied on.
 func (p *held) falters() bool { return p != nil && p.panel != nil && p.panel.failing }
 
+// lagsBehind reports whether a stand-in, which the permit does not name, has answered two renewals that its own supports have not.
+// It has then lost one support and is losing another, though its panel does not fail.
+func (p *held) lagsBehind(next held) bool {
+	return p.panel != nil && p.panel == next.panel && p.names != next.names && p.supported()+2 <= p.panel.echoed
+}
+
 // outdatedBy reports whether a permit lacks a support. It would end with the next withdrawal, while two sponsors still answer.
 // Only one stand-in's can wait for the next touch: a sponsor that has died withdraws nothing, and its cells have a failover to do.
 func (p *held) outdatedBy(next held) bool {
@@ -260,6 +266,8 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 		return wish, 1
 	case useful && l.holds && latest.falters():
 		// Its sponsors have been changed, and the former ones are about to withdraw.
+		return wish, 1
+	case useful && l.holds && latest.lagsBehind(wish):
 		return wish, 1
 	case useful && !recent && (latest.outdatedBy(wish) && l.holds || (narrow || s.narrow) != l.toldNarrow):
 		return wish, 1

@@ -67,3 +67,13 @@ func TestSponsorsThatRetireInTurnEvictNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandInIsNamedBeforeASecondSponsorWithdraws(t *testing.T) {
+	for phase := time.Duration(0); phase < touchEvery; phase += period {
+		s := newStage(t)
+		for _, command := range []string{"start 1.7s", "run 3s", "run " + phase.String(), "cut node c", "run 1.8s", "cut node b", "run 4s"} {
+			s.play(strings.Fields(command))
+		}
+		require.False(t, s.ended, "from %v\n%s", phase, &s.story)
+	}
+}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -186,12 +185,9 @@ func (s scene) revokeByForce() {
 }
 
 // freezeWithAWaitingOwner has an owner that gives no clock, and renews no more until its node answers.
-func freezeWithAWaitingOwner(t *testing.T, fault func(s scene, node *site)) (broken violation) {
-	w := newWorld(1, story(t))
-	w.shape, w.quiet, w.clockless = plainShape(), true, true
-	err := w.play(func() {
-		w.found()
-		s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[0])}
+func freezeWithAWaitingOwner(t *testing.T, fault func(s scene, node *site)) rule {
+	return brokenBy(t, func(s scene) {
+		s.clockless = true
 		owner, _ := s.owner("E2", 5*time.Second)
 		waiter := s.waiter("C2")
 		fault(s, owner.site)
@@ -200,9 +196,7 @@ func freezeWithAWaitingOwner(t *testing.T, fault func(s scene, node *site)) (bro
 		owner.pause(3 * time.Second)
 		s.take(waiter)
 		s.runFor(5 * time.Second)
-	}).Err
-	require.Equal(t, err != nil, errors.As(err, &broken), "%v", err)
-	return broken
+	})
 }
 
 func TestSponsorsTimeAnOwnerThatWaitsForItsFrozenNode(t *testing.T) {
@@ -217,5 +211,5 @@ func TestWithoutSponsorsAnOwnerThatWaitsForItsFrozenNodeStillBelieves(t *testing
 		node.sponsorless = true
 		s.runFor(15 * time.Second)
 	})
-	require.Equal(t, oneBeliever, broken.rule, "the known issue is gone")
+	require.Equal(t, oneBeliever, broken, "the known issue is gone")
 }

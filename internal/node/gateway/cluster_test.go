@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,11 +44,23 @@ var (
 
 type testNode struct {
 	*gateway.Server
-	caller  *route.Caller
-	network transport.Network
-	codec   reads.Codec
-	addr    string
-	stop    func()
+	caller    *route.Caller
+	network   transport.Network
+	codec     reads.Codec
+	addr      string
+	stop      func()
+	abandoned atomic.Int32
+}
+
+// watchedRenewals counts the sessions that are left for their sponsors to miss.
+type watchedRenewals struct {
+	gateway.Renewals
+	abandoned *atomic.Int32
+}
+
+func (r watchedRenewals) Abandon(session uint64) {
+	r.abandoned.Add(1)
+	r.Renewals.Abandon(session)
 }
 
 // cluster is real gateways and replicas in one process, on a network without delay.
@@ -129,7 +142,7 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 	}
 	n := &testNode{caller: caller, network: network, addr: listener.Addr().String()}
 	n.Server = gateway.New(gateway.Config{
-		Site: site, Network: network, Topology: layout, Caller: caller, Renewals: replicas.Renewals(),
+		Site: site, Network: network, Topology: layout, Caller: caller, Renewals: watchedRenewals{replicas.Renewals(), &n.abandoned},
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("site", site),
 		Codec:  &n.codec, ReadBytes: 16 << 20, WatchBytes: 8 << 20,
 	})

@@ -67,7 +67,8 @@ func (g *Server) closeSession(ctx context.Context, s *session, opening uint64, c
 		return errReplaced
 	}
 	held := s.holdings()
-	if crashed {
+	// A cell may refuse the close of a token that can be used again. Its sponsors must then tell of the silence.
+	if crashed || !s.singleUse.Load() {
 		g.drop(s, g.config.Renewals.Abandon)
 	} else {
 		g.forget(s)

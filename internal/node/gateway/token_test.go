@@ -135,3 +135,9 @@ func TestALateCloseEndsNoLaterSessionOfItsToken(t *testing.T) {
 	require.NoError(t, err)
 	second.close()
 }
+
+func TestSponsorsTellOfASessionWhoseCloseMayBeRefused(t *testing.T) {
+	c := newCluster(t)
+	c.newJob("r0-s1", "the secret of this job").open().close()
+	require.EqualValues(t, 1, c.nodes["r0-s1"].abandoned.Load())
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// Each test here passes while a known issue shows.
+
+// brokenBy plays a script, and returns the rule that it breaks, if any.
+func brokenBy(t *testing.T, act func(s scene)) rule {
+	w := newWorld(1, story(t))
+	w.shape, w.quiet = plainShape(), true
+	err := w.play(func() {
+		w.found()
+		act(scene{w, t, w.ledgers[0], w.addOperator(w.sites[0])})
+	}).Err
+	broken, isViolation := errors.AsType[violation](err)
+	require.Equal(t, err != nil, isViolation, "%v", err)
+	return broken.rule
+}
+
+func TestAControllerThatIsFrozenWithItsClockStillWakesBelieving(t *testing.T) {
+	require.Equal(t, oneBeliever, brokenBy(t, func(s scene) {
+		owner, _ := s.owner("B2", 0)
+		waiter := s.waiter("C2")
+		owner.freeze(5 * time.Second)
+		s.take(waiter)
+		s.await(5*time.Second, "the thaw", owner.running)
+		s.model.checkBeliefs(owner)
+	}))
+}
+
+// Its node takes it for crashed while it is only a checkpoint.
+func TestAProcessThatIsRestoredStillBelievesUntilItsDeadline(t *testing.T) {
+	require.Equal(t, oneBeliever, brokenBy(t, func(s scene) {
+		owner, _ := s.owner("B2", limits.MaximumTTL)
+		waiter := s.waiter("C2")
+		owner.pause(time.Second)
+		crash := &wire.Detach{Attachment: owner.links[0].attachment, Crashed: true}
+		s.operator.submit(&operation{body: &wire.Operation{Session: owner.session, Kind: &wire.Operation_Detach{Detach: crash}}})
+		s.take(waiter)
+	}))
+}
+
+func TestAFirstStallOfAWholeTTLStillEvicts(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", 0)
+		waiter := s.waiter("C2")
+		s.pauseSite(owner.site, limits.DefaultTTL)
+		s.take(waiter)
+	})
+}
+
+func TestLongerStallsOfAllNodesStillPutOffAFailover(t *testing.T) {
+	late := 0
+	for seed := range uint64(10) {
+		scriptIn(t, plainShape(), seed, func(s scene) {
+			s.runFor(10*time.Second + time.Duration(seed)*300*time.Millisecond)
+			owner, _ := s.owner("A2", 0)
+			waiter := s.waiter("C2")
+			s.starve(1600 * time.Millisecond)
+			owner.die()
+			s.byName["A1"].crash()
+			if !s.runUntil(grantWithin, func() bool { return waiter.holding(key) != nil }) {
+				late++
+			}
+		})
+	}
+	t.Logf("%d of 10 were late", late)
+	require.Positive(t, late, "the known issue is gone")
+}
+
+// The node reaches every voter that runs. Its touch waits for a leader, and the new one ends the session first.
+func TestANewLeaderStillEvictsAnOwnerThatLostItsSponsorsMeanwhile(t *testing.T) {
+	require.Equal(t, healthyOwners, brokenBy(t, func(s scene) {
+		owner, _ := s.owner("D2", 0)
+		s.runFor(15 * time.Second)
+		owner.site.sponsorless = true
+		s.runFor(600 * time.Millisecond)
+		s.cell.leader().crash()
+		s.runFor(5 * time.Second)
+	}))
+}
+
+func TestAnOwnerThatDiesAsItsNodeStopsStillKeepsItsRecordForSeconds(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", 0)
+		waiter := s.waiter("C2")
+		owner.site.permits.with(owner.site.permits.holder.Leave)
+		s.runFor(time.Second)
+		owner.die()
+		took := s.await(7*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
+		require.Greater(t, took, 2*limits.DefaultTTL, "the known issue is gone")
+	})
+}
