@@ -201,3 +201,17 @@ func TestEveryEventNamesItsRecordsBundleAndPoolInTheFormerFormatToo(t *testing.T
 	}
 	require.Equal(t, []string{"chainpool", "chainpool", ""}, shown)
 }
+
+func TestAFeedLearnsTheLabelsOfARecordThatAFreezePassesOn(t *testing.T) {
+	c, queued := newCell(t), acquire(3, "h/1")
+	c.Cell = 1
+	fed := followed(c)
+	c.all(createBundle(1, "x", "h/1"), queued, createBundle(3, "x", "h/2"))
+	c.command(&wire.Command{Expire: c.expiry(1)})
+	c.ok(revoke("h/2", false))
+	fed.catchUp(c)
+	target := emptyCell(t)
+	c.moveTo(target, 1)
+	fed.take(t, c.Past(fed.query(), 0))
+	require.Equal(t, backedUp(target), fed.records)
+}

@@ -82,6 +82,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		for _, r := range records {
 			s.settle(r)
 		}
+		s.tellLabels()
 	}
 	if s.has(sessionsFollowHomes) {
 		s.tellMoving(h, step.Epoch, records)
