@@ -1650,7 +1650,12 @@ type Heartbeat struct {
 	// The lineage of the receiver's run, if that has applied other entries than the sender.
 	Differs uint64 `protobuf:"fixed64,202,opt,name=differs,proto3" json:"differs,omitempty"`
 	// The sender is vouched for, and has pledged to no recovery election that leaps since.
-	AwaitsLeap    bool `protobuf:"varint,203,opt,name=awaits_leap,json=awaitsLeap,proto3" json:"awaits_leap,omitempty"`
+	AwaitsLeap bool `protobuf:"varint,203,opt,name=awaits_leap,json=awaitsLeap,proto3" json:"awaits_leap,omitempty"`
+	// The end of the sender's log once its disk has caught up, or zero if it has. Votes go by that.
+	UnsyncedTerm  uint64 `protobuf:"varint,210,opt,name=unsynced_term,json=unsyncedTerm,proto3" json:"unsynced_term,omitempty"`
+	UnsyncedIndex uint64 `protobuf:"varint,211,opt,name=unsynced_index,json=unsyncedIndex,proto3" json:"unsynced_index,omitempty"`
+	// The sender's mark outlives a reboot.
+	DurableMark   bool `protobuf:"varint,212,opt,name=durable_mark,json=durableMark,proto3" json:"durable_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2031,6 +2036,27 @@ func (x *Heartbeat) GetDiffers() uint64 {
 func (x *Heartbeat) GetAwaitsLeap() bool {
 	if x != nil {
 		return x.AwaitsLeap
+	}
+	return false
+}
+
+func (x *Heartbeat) GetUnsyncedTerm() uint64 {
+	if x != nil {
+		return x.UnsyncedTerm
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetUnsyncedIndex() uint64 {
+	if x != nil {
+		return x.UnsyncedIndex
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDurableMark() bool {
+	if x != nil {
+		return x.DurableMark
 	}
 	return false
 }
@@ -3840,7 +3866,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xd4\v\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xc6\f\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3900,7 +3926,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x0eapplied_digest\x18\xc9\x01 \x01(\x06R\rappliedDigest\x12\x19\n" +
 	"\adiffers\x18\xca\x01 \x01(\x06R\adiffers\x12 \n" +
 	"\vawaits_leap\x18\xcb\x01 \x01(\bR\n" +
-	"awaitsLeapB\r\n" +
+	"awaitsLeap\x12$\n" +
+	"\runsynced_term\x18\xd2\x01 \x01(\x04R\funsyncedTerm\x12&\n" +
+	"\x0eunsynced_index\x18\xd3\x01 \x01(\x04R\runsyncedIndex\x12\"\n" +
+	"\fdurable_mark\x18\xd4\x01 \x01(\bR\vdurableMarkB\r\n" +
 	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +

@@ -17,6 +17,7 @@ import (
 func (r *Replica) swapVoters(called uint64) {
 	plan := members.Planner{
 		Set: r.membership, Leader: r.Site, Sound: r.sound, Promotable: r.promotable, Silent: r.longSilent, SameRegion: r.sameRegion,
+		Durable: r.durable,
 	}
 	next := plan.Reseat()
 	reseats := plan.Prudent(next)
@@ -54,6 +55,13 @@ func (r *Replica) promotable(learner uint64) bool {
 func (r *Replica) longSilent(site string) bool {
 	p := r.peer(site)
 	return p != nil && p.SilentFor() >= benchAfter && !p.Heard() && !p.BeyondLink()
+}
+
+func (r *Replica) durable(site string) bool {
+	if p := r.peer(site); p != nil {
+		return p.Heartbeat.DurableMark
+	}
+	return r.DurableMark
 }
 
 // Indispensable lists the sound voters if the group has lost so many that it needs them all, and otherwise none.

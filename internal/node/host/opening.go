@@ -60,7 +60,7 @@ func (r *runner) open() (*store.Store, error) {
 		TTL:      func() time.Duration { return h.Topology().Settings.SessionTTL() },
 		Allow:    r.tenant.allow, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: r.exposures, Drained: h.Drained, FleetFormat: h.Format,
-		MachineID: machineID(), LeastWriteBytes: wal.LeastAppendBytes, PaddedBytes: disk.PaddedBytes,
+		MachineID: machineID(), LeastWriteBytes: wal.LeastAppendBytes, PaddedBytes: disk.PaddedBytes, DurableMark: h.DurableMarkDir != "",
 	}
 	if r.id.IsCell() {
 		r.core, err = cell.New(config, h.now())

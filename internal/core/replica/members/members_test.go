@@ -96,6 +96,15 @@ func TestANewcomerReplacesTheVoterOfItsRegionIfAMajorityStaysSound(t *testing.T)
 func TestOneVoterIsBenchedOnlyIfTwoOfFiveAreSilent(t *testing.T) {
 	for silent, left := range map[string][]uint64{"2": {1, 2, 3, 4, 5}, "24": {1, 2, 3, 5}} {
 		plan := Planner{Set: setOf([]uint64{1, 2, 3, 4, 5}, nil), Silent: func(site string) bool { return strings.Contains(silent, site) }}
+		plan.Durable = func(string) bool { return false }
 		require.Equal(t, left, plan.Bench().Voters)
+	}
+}
+
+func TestNoVoterIsBenchedIfEverySurvivorOutlivesAReboot(t *testing.T) {
+	for durable, voters := range map[string]int{"135": 5, "1234": 4} {
+		plan := Planner{Set: setOf([]uint64{1, 2, 3, 4, 5}, nil), Silent: func(site string) bool { return strings.Contains("24", site) }}
+		plan.Durable = func(site string) bool { return strings.Contains(durable, site) }
+		require.Len(t, plan.Bench().Voters, voters, durable)
 	}
 }

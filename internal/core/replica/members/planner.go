@@ -16,6 +16,8 @@ type Planner struct {
 	// Silent reports whether no voter has heard a site for long enough to do without it.
 	Silent     func(site string) bool
 	SameRegion func(a, b string) bool
+	// Durable reports whether a site keeps its proof through a reboot.
+	Durable func(site string) bool
 }
 
 // Swap is one change of the voters.
@@ -73,11 +75,15 @@ func (p Planner) Moves() Swap {
 // Bench takes the vote from one silent voter of five when only three are left. It comes back as a
 // learner when it is heard again. Four still commit with three, which are in two regions at least. But
 // two of four with proof meet every majority, so the group now outlives a reboot of the third, with nothing copied.
+//
+// The price is that two of the three can then stop the group, even if both silent sites return. No rule avoids both
+// risks, so it is paid only if a reboot would cost one of the three its proof.
 func (p Planner) Bench() Swap {
 	m := p.Set
 	next := Swap{Voters: slices.Clone(m.Voters)}
 	silent := slices.DeleteFunc(slices.Clone(m.VoterSites), func(site string) bool { return !p.Silent(site) })
-	if len(m.Voters) == 5 && len(silent) == 2 {
+	fragile := slices.ContainsFunc(m.VoterSites, func(site string) bool { return !p.Silent(site) && !p.Durable(site) })
+	if len(m.Voters) == 5 && len(silent) == 2 && fragile {
 		next.remove(m.Seat(silent[1]))
 	}
 	return next
