@@ -311,7 +311,9 @@ type Failure struct {
 	// For UNKNOWN: the request will not apply from now on, and a repeat would learn no more.
 	Final bool `protobuf:"varint,7,opt,name=final,proto3" json:"final,omitempty"`
 	// For REFUSED: the request would pass a quota. Trying again works only once records shrink or go, or it is raised.
-	OverQuota     bool `protobuf:"varint,140,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	OverQuota bool `protobuf:"varint,140,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	// For an acquire that a quota or the certificate refuses: the same holds for all new keys that begin so. It may be empty.
+	RefusedPrefix string `protobuf:"bytes,150,opt,name=refused_prefix,json=refusedPrefix,proto3" json:"refused_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *Failure) GetOverQuota() bool {
 		return x.OverQuota
 	}
 	return false
+}
+
+func (x *Failure) GetRefusedPrefix() string {
+	if x != nil {
+		return x.RefusedPrefix
+	}
+	return ""
 }
 
 // Cursor is how far a client has applied the events of one attachment.
@@ -4284,7 +4293,10 @@ type DrainRequest struct {
 	Attempt   uint32 `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// With a controller or a site: only count, and change nothing. Ask so after the first success, since a request
 	// without it is a new order, which reverses an undoing.
-	Watch         bool `protobuf:"varint,9,opt,name=watch,proto3" json:"watch,omitempty"`
+	Watch bool `protobuf:"varint,9,opt,name=watch,proto3" json:"watch,omitempty"`
+	// With a session: the cells in which it knows of no lease, and awaits none. The call waits only 3 s for these. One that
+	// has not answered by then counts for nothing, and the node goes on sending it the order.
+	UnusedCells   []uint64 `protobuf:"varint,150,rep,packed,name=unused_cells,json=unusedCells,proto3" json:"unused_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4380,6 +4392,13 @@ func (x *DrainRequest) GetWatch() bool {
 		return x.Watch
 	}
 	return false
+}
+
+func (x *DrainRequest) GetUnusedCells() []uint64 {
+	if x != nil {
+		return x.UnusedCells
+	}
+	return nil
 }
 
 type DrainResponse struct {
@@ -4493,7 +4512,7 @@ var File_kestrel_v1_ownership_proto protoreflect.FileDescriptor
 const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"\x1akestrel/v1/ownership.proto\x12\n" +
-	"kestrel.v1\"\x98\x03\n" +
+	"kestrel.v1\"\xc0\x03\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.kestrel.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -4503,7 +4522,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\task_again\x18\x06 \x01(\bR\baskAgain\x12\x14\n" +
 	"\x05final\x18\a \x01(\bR\x05final\x12\x1e\n" +
 	"\n" +
-	"over_quota\x18\x8c\x01 \x01(\bR\toverQuota\"\xa1\x01\n" +
+	"over_quota\x18\x8c\x01 \x01(\bR\toverQuota\x12&\n" +
+	"\x0erefused_prefix\x18\x96\x01 \x01(\tR\rrefusedPrefix\"\xa1\x01\n" +
 	"\x06Reason\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +
@@ -4876,7 +4896,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x10\n" +
-	"\x0eRevokeResponse\"\xea\x01\n" +
+	"\x0eRevokeResponse\"\x8e\x02\n" +
 	"\fDrainRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1e\n" +
 	"\n" +
@@ -4889,7 +4909,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\x06R\trequestId\x12\x18\n" +
 	"\aattempt\x18\b \x01(\rR\aattempt\x12\x14\n" +
-	"\x05watch\x18\t \x01(\bR\x05watch\"I\n" +
+	"\x05watch\x18\t \x01(\bR\x05watch\x12\"\n" +
+	"\funused_cells\x18\x96\x01 \x03(\x04R\vunusedCells\"I\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\x04R\tremaining\x12\x1a\n" +
 	"\breversed\x18\x02 \x01(\bR\breversed2\xc6\n" +

@@ -1463,7 +1463,9 @@ type Release struct {
 	NoReturn bool `protobuf:"varint,13,opt,name=no_return,json=noReturn,proto3" json:"no_return,omitempty"`
 	Declined bool `protobuf:"varint,14,opt,name=declined,proto3" json:"declined,omitempty"`
 	// The caller's certificate does not cover the key, so only the owner's own session may give it up.
-	OwnerOnly     bool `protobuf:"varint,12,opt,name=owner_only,json=ownerOnly,proto3" json:"owner_only,omitempty"`
+	OwnerOnly bool `protobuf:"varint,12,opt,name=owner_only,json=ownerOnly,proto3" json:"owner_only,omitempty"`
+	// A name with no site means only a controller of the owner's site or the home's. From format 7.
+	NearOnly      bool `protobuf:"varint,150,opt,name=near_only,json=nearOnly,proto3" json:"near_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,6 +1559,13 @@ func (x *Release) GetDeclined() bool {
 func (x *Release) GetOwnerOnly() bool {
 	if x != nil {
 		return x.OwnerOnly
+	}
+	return false
+}
+
+func (x *Release) GetNearOnly() bool {
+	if x != nil {
+		return x.NearOnly
 	}
 	return false
 }
@@ -2334,7 +2343,9 @@ type Result struct {
 	Overreaching bool     `protobuf:"varint,21,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
 	Touched      *Touched `protobuf:"bytes,60,opt,name=touched,proto3" json:"touched,omitempty"`
 	// For an attach or acquire: as in SavedSession.
-	Openings      uint64 `protobuf:"varint,61,opt,name=openings,proto3" json:"openings,omitempty"`
+	Openings uint64 `protobuf:"varint,61,opt,name=openings,proto3" json:"openings,omitempty"`
+	// For an acquire that is OVER_QUOTA: what the keys under that quota begin with. Receipts leave it out.
+	QuotaKeys     string `protobuf:"bytes,150,opt,name=quota_keys,json=quotaKeys,proto3" json:"quota_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2542,6 +2553,13 @@ func (x *Result) GetOpenings() uint64 {
 		return x.Openings
 	}
 	return 0
+}
+
+func (x *Result) GetQuotaKeys() string {
+	if x != nil {
+		return x.QuotaKeys
+	}
+	return ""
 }
 
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
@@ -4203,6 +4221,9 @@ type Stats struct {
 	// Those that cover any record here, and the version of the cell's list.
 	Quotas        []*QuotaUse `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	QuotasVersion uint64      `protobuf:"varint,141,opt,name=quotas_version,json=quotasVersion,proto3" json:"quotas_version,omitempty"`
+	// Each of off_duty is in one of these from format 7, and in neither before.
+	Retiring      []string `protobuf:"bytes,150,rep,name=retiring,proto3" json:"retiring,omitempty"`
+	OnlyDrained   []string `protobuf:"bytes,151,rep,name=only_drained,json=onlyDrained,proto3" json:"only_drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4368,6 +4389,20 @@ func (x *Stats) GetQuotasVersion() uint64 {
 		return x.QuotasVersion
 	}
 	return 0
+}
+
+func (x *Stats) GetRetiring() []string {
+	if x != nil {
+		return x.Retiring
+	}
+	return nil
+}
+
+func (x *Stats) GetOnlyDrained() []string {
+	if x != nil {
+		return x.OnlyDrained
+	}
+	return nil
 }
 
 type HomeState struct {
@@ -5666,8 +5701,10 @@ type SavedSession struct {
 	// The log index of its last touch.
 	Touched uint64 `protobuf:"varint,60,opt,name=touched,proto3" json:"touched,omitempty"`
 	// The Operation.opening that came last in the log, whichever was made last, and how often that has changed.
-	UsedBy        uint64 `protobuf:"fixed64,61,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
-	Openings      uint64 `protobuf:"varint,62,opt,name=openings,proto3" json:"openings,omitempty"`
+	UsedBy   uint64 `protobuf:"fixed64,61,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
+	Openings uint64 `protobuf:"varint,62,opt,name=openings,proto3" json:"openings,omitempty"`
+	// The latest acquires that it has cancelled after they had arrived, oldest first. From format 7.
+	Cancelled     []uint64 `protobuf:"fixed64,150,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5868,6 +5905,13 @@ func (x *SavedSession) GetOpenings() uint64 {
 		return x.Openings
 	}
 	return 0
+}
+
+func (x *SavedSession) GetCancelled() []uint64 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
 }
 
 type SavedCell struct {
@@ -6877,7 +6921,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x04R\x04date\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1c\n" +
-	"\toperation\x18\x05 \x01(\x06R\toperation\"\xef\x01\n" +
+	"\toperation\x18\x05 \x01(\x06R\toperation\"\x8d\x02\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
@@ -6888,7 +6932,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tno_return\x18\r \x01(\bR\bnoReturn\x12\x1a\n" +
 	"\bdeclined\x18\x0e \x01(\bR\bdeclined\x12\x1d\n" +
 	"\n" +
-	"owner_only\x18\f \x01(\bR\townerOnly\"\xef\x01\n" +
+	"owner_only\x18\f \x01(\bR\townerOnly\x12\x1c\n" +
+	"\tnear_only\x18\x96\x01 \x01(\bR\bnearOnly\"\xef\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -6963,7 +7008,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aRESTORE\x10\x06\x12\a\n" +
 	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\x90\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xb0\x06\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -6992,7 +7037,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\x12\"\n" +
 	"\foverreaching\x18\x15 \x01(\bR\foverreaching\x12/\n" +
 	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\x12\x1a\n" +
-	"\bopenings\x18= \x01(\x04R\bopenings\"\xb4\x03\n" +
+	"\bopenings\x18= \x01(\x04R\bopenings\x12\x1e\n" +
+	"\n" +
+	"quota_keys\x18\x96\x01 \x01(\tR\tquotaKeys\"\xb4\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7145,7 +7192,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05OWNER\x10\x02\"?\n" +
 	"\vRelabelling\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
-	"\avisible\x18\x02 \x01(\bR\avisible\"\xa7\x0e\n" +
+	"\avisible\x18\x02 \x01(\bR\avisible\"\xe8\x0e\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12\x1f\n" +
 	"\vduty_orders\x18, \x01(\x04R\n" +
@@ -7167,7 +7214,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bholdings\x18\x16 \x03(\v2\x1c.kestrel.wire.Stats.HoldingsR\bholdings\x12+\n" +
 	"\x11holdings_complete\x18\x17 \x01(\bR\x10holdingsComplete\x12/\n" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x16.kestrel.wire.QuotaUseR\x06quotas\x12&\n" +
-	"\x0equotas_version\x18\x8d\x01 \x01(\x04R\rquotasVersion\x1a\x90\x01\n" +
+	"\x0equotas_version\x18\x8d\x01 \x01(\x04R\rquotasVersion\x12\x1b\n" +
+	"\bretiring\x18\x96\x01 \x03(\tR\bretiring\x12\"\n" +
+	"\fonly_drained\x18\x97\x01 \x03(\tR\vonlyDrained\x1a\x90\x01\n" +
 	"\x04Lots\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
@@ -7361,7 +7410,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xbe\x06\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xdd\x06\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -7393,7 +7442,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\foverreaching\x18\" \x01(\bR\foverreaching\x12\x18\n" +
 	"\atouched\x18< \x01(\x04R\atouched\x12\x17\n" +
 	"\aused_by\x18= \x01(\x06R\x06usedBy\x12\x1a\n" +
-	"\bopenings\x18> \x01(\x04R\bopenings\x1aO\n" +
+	"\bopenings\x18> \x01(\x04R\bopenings\x12\x1d\n" +
+	"\tcancelled\x18\x96\x01 \x03(\x06R\tcancelled\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc9\x05\n" +

@@ -825,7 +825,9 @@ type SiteEntry struct {
 	// The site was added to a running cluster, and has not answered yet.
 	Awaited bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// It is drained only because its region is, and returns to service with that.
-	WithRegion    bool `protobuf:"varint,120,opt,name=with_region,json=withRegion,proto3" json:"with_region,omitempty"`
+	WithRegion bool `protobuf:"varint,120,opt,name=with_region,json=withRegion,proto3" json:"with_region,omitempty"`
+	// It is drained or retiring by name, and its region is drained too. From format 7.
+	RegionToo     bool `protobuf:"varint,150,opt,name=region_too,json=regionToo,proto3" json:"region_too,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *SiteEntry) GetAwaited() bool {
 func (x *SiteEntry) GetWithRegion() bool {
 	if x != nil {
 		return x.WithRegion
+	}
+	return false
+}
+
+func (x *SiteEntry) GetRegionToo() bool {
+	if x != nil {
+		return x.RegionToo
 	}
 	return false
 }
@@ -2167,7 +2176,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tHomeEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa5\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc5\x02\n" +
 	"\tSiteEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x1b\n" +
@@ -2177,7 +2186,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\x0e2\x1d.kestrel.wire.SiteEntry.StateR\x05state\x12\x18\n" +
 	"\aawaited\x18\a \x01(\bR\aawaited\x12\x1f\n" +
 	"\vwith_region\x18x \x01(\bR\n" +
-	"withRegion\".\n" +
+	"withRegion\x12\x1e\n" +
+	"\n" +
+	"region_too\x18\x96\x01 \x01(\bR\tregionToo\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +

@@ -135,4 +135,8 @@ const (
 	fencesFollowEras
 	// A close ends nothing that a later session with the same token has used.
 	closesNameTheirLife
+	// A handoff prefers the controller at the site that its name implies.
+	nearNamesakes
+	// A cancel also stops a copy of its acquire that was sent through another node.
+	cancelsStopCopies
 )
