@@ -101,8 +101,6 @@ func TestALongTTLPutsOffNoReturnFromTheBench(t *testing.T) {
 }
 
 func TestOnSlowDisksABenchPutsOffNoFailover(t *testing.T) {
-	// With the slowest disks, the first candidate's log falls behind another's, and a second term is needed.
-	await := knownLate(t, 6*time.Second)
 	for sync := 1100 * time.Millisecond; sync < 2*time.Second; sync += 200 * time.Millisecond {
 		scriptIn(t, threeRegions(), 1, func(s scene) {
 			owner, _ := s.owner("A2", limits.MaximumTTL)
@@ -111,7 +109,7 @@ func TestOnSlowDisksABenchPutsOffNoFailover(t *testing.T) {
 			s.runFor(6 * time.Second)
 			owner.die()
 			s.network.split(s.region(0), s.sites)
-			await(s, limits.MaximumTTL+2*sync, "the waiter's turn", func() bool { return waiter.holds(key) })
+			s.await(limits.MaximumTTL+2*sync, "the waiter's turn", func() bool { return waiter.holds(key) })
 			s.await(8*sync, "the bench", func() bool { return len(s.cell.voters()) == 4 })
 		})
 	}
@@ -315,4 +313,21 @@ func TestOnSlowDisksOneTermElectsALeader(t *testing.T) {
 		s.await(grantWithin, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != old })
 		require.Equal(t, term+1, s.cell.leader().members[0].core.Term())
 	})
+}
+
+// The survivors have taken entries that they have yet to sync, and vote by those.
+func TestOnSlowDisksTheFirstCandidateWinsAtEveryMoment(t *testing.T) {
+	for seed := range uint64(35) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			owner, _ := s.owner("A2", limits.MaximumTTL)
+			waiter := s.waiter("C2")
+			s.syncTime, s.steadySyncs = 1700*time.Millisecond, true
+			s.runFor(6*time.Second + time.Duration(seed)*85*time.Millisecond)
+			term := s.cell.leader().members[0].core.Term()
+			owner.die()
+			s.network.split(s.region(0), s.sites)
+			s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+			require.Equal(t, term+1, s.cell.leader().members[0].core.Term(), "seed %d", seed)
+		})
+	}
 }
