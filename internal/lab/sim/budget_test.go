@@ -44,11 +44,9 @@ func TestALossyRegionSoonLosesTheLead(t *testing.T) {
 	require.Less(t, longestLossyLead(t, 0, 0.6), leaderWithin)
 }
 
-// A known issue. Such a leader hears few offers, and its neighbour hears nobody that should stand before it.
-func TestARegionThatHardlyHearsStillLeadsTooLongNowAndThen(t *testing.T) {
-	longest := longestLossyLead(t, 0, 0.9)
-	require.Greater(t, longest, leaderWithin, "the known issue is gone")
-	require.Less(t, longest, 20*time.Second)
+// Such a leader hears few offers, and its neighbour hears nobody that should stand before it.
+func TestARegionThatHardlyHearsSoonLosesTheLead(t *testing.T) {
+	require.Less(t, longestLossyLead(t, 0, 0.9), leaderWithin)
 }
 
 func TestALeaderStaysWhenEveryLinkLosesALittle(t *testing.T) {

@@ -11,6 +11,9 @@ const lossWindow = 16
 // A link with so many gaps is lossy. With 5% loss, one in 20 is at any moment.
 const lossyGaps = 3
 
+// So many heartbeats in a row are no luck: at 90% loss they come once in 10,000.
+const gaplessBeats = 4
+
 // A leader remembers for so many ticks that it lacked a majority.
 const unheardTicks = 20
 
@@ -20,6 +23,8 @@ type loss struct {
 	missed       uint16
 	// skipped says that the newest came after a gap, however long.
 	skipped bool
+	// leaps has a bit for each of the last few that came, which is set if two or more before it had not.
+	leaps uint8
 }
 
 func (l *loss) take(number uint64) {
@@ -29,11 +34,26 @@ func (l *loss) take(number uint64) {
 		l.missed = l.missed<<gap | (1<<gap - 2)
 	}
 	l.skipped = number > l.newest+1
+	l.leaps = l.leaps << 1 % (1 << gaplessBeats)
+	if number < l.newest {
+		l.leaps = 0
+	} else if l.newest > 0 && number > l.newest+2 {
+		l.leaps |= 1
+	}
 	l.newest = number
 }
 
 // gaps counts the runs of missing heartbeats. A blip makes one, and a link that loses 30 to 70% three or four.
-func (l *loss) gaps() uint32 { return runs(uint32(l.missed)) }
+// Heavier loss makes gaps too long for three to fit the window, so two long ones count as many if hardly anything came between.
+func (l *loss) gaps() uint32 {
+	gaps := runs(uint32(l.missed))
+	if l.heavy() {
+		return max(gaps, lossyGaps)
+	}
+	return gaps
+}
+
+func (l *loss) heavy() bool { return bits.OnesCount8(l.leaps) > 1 }
 
 func runs(set uint32) uint32 { return uint32(bits.OnesCount32(set &^ (set << 1))) }
 
@@ -41,7 +61,23 @@ func runs(set uint32) uint32 { return uint32(bits.OnesCount32(set &^ (set << 1))
 func (p *Peer) gaps() uint32 { return max(p.loss.gaps(), p.Heartbeat.Gaps) }
 
 // Lossy reports whether the link to a peer keeps losing packets.
-func (p *Peer) Lossy() bool { return p.gaps() >= lossyGaps }
+func (p *Peer) Lossy() bool {
+	silentAgain := p.loss.leaps != 0 && !p.Heard() && p.SilentFor() >= HeardFor
+	return p.gaps() >= lossyGaps || silentAgain
+}
+
+// Failing reports whether most heartbeats are lost one way: the peer's own, or those that it should have had while it was heard.
+func (p *Peer) Failing() bool {
+	if p.detector.strain.Starved || p.Heartbeat.Starved {
+		// Such a node's own socket loses them.
+		return false
+	}
+	deaf := !p.Heartbeat.HearsYou && p.SoundFor() > HeardFor
+	return deaf || p.loss.heavy()
+}
+
+// Gapless reports whether the peer's last few heartbeats have all come.
+func (p *Peer) Gapless() bool { return !p.loss.skipped && p.loss.missed%(1<<gaplessBeats) == 0 }
 
 // Lossy reports whether every majority needs one of the leader's lossy links.
 // Of five voters, one in a region that loses packets is left with only its neighbour.
@@ -62,6 +98,9 @@ func (d *Detector) NoteMajority() {
 		d.unheard |= 1
 	}
 }
+
+// LatelyAlone reports whether the leader has lacked a majority at any of its last ticks.
+func (d *Detector) LatelyAlone() bool { return d.unheard != 0 }
 
 // Lossless reports whether the replica reaches a majority over links that have lately lost nothing.
 func (d *Detector) Lossless() bool {

@@ -17,6 +17,7 @@ func TestOnlyLastingLossMakesManyGaps(t *testing.T) {
 		"a restart":      {[]uint64{1, 4, 8, 12, 15, 1}, 0},
 		"one in three":   {[]uint64{1, 2, 4, 5, 7, 8, 10, 11, 13, 14, 16}, 5},
 		"two in three":   {[]uint64{1, 4, 7, 10, 13, 16}, 5},
+		"nine in ten":    {[]uint64{1, 2, 11, 30}, lossyGaps},
 		"and then fewer": {[]uint64{1, 4, 7, 10, 13, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28}, 1},
 	} {
 		var l loss
