@@ -3,7 +3,11 @@ package stream
 import "time"
 
 // arrears is for how long a group has had operations and its leader has settled none, however often they came anew.
-type arrears struct{ fruitlessSince, waitedAt time.Time }
+type arrears struct {
+	fruitlessSince, waitedAt time.Time
+	// strandedAt is when a home's requests were first seen to wait while the group had no leader.
+	strandedAt time.Time
+}
 
 // wait notes that operations wait.
 func (a *arrears) wait(now time.Time) {

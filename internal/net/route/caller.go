@@ -40,6 +40,9 @@ type Caller struct {
 	alarm sleep.Alarm
 	armed time.Time
 
+	redirectedAt time.Time
+	seeking      seeking
+
 	// errands are the changes whose callers could not wait for mu. The first is being made.
 	errandsMu sync.Mutex
 	errands   []func()
@@ -78,6 +81,7 @@ func (c *Caller) wake() {
 	}
 	c.armed = time.Time{}
 	c.core.SetStrain(c.config.Strain())
+	c.redirect()
 }
 
 // with makes a change to the core, and runs the callbacks once the lock is free.

@@ -68,6 +68,8 @@ type fleet struct {
 	result  func(delivery) *wire.Result
 	// query says whether a site answers a query.
 	query func(site string) bool
+	// answer, if set, is what a cell then says.
+	answer func(group.ID) *wire.Answer
 	// subscribed lists the requests about subscriptions, which are answered unless silent is the site.
 	subscribed []subscriber
 	silent     string
@@ -153,8 +155,11 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 			return
 		}
 	case request.Query != nil:
-		if !f.query(site) {
+		if f.query == nil || !f.query(site) {
 			return
+		}
+		if f.answer != nil {
+			reply.Body = wire.Encode(f.answer(group.ID(envelope.Group)))
 		}
 	case len(command.Operations) > 0 && f.stalled:
 		f.intakes[site].Take(request, f.term, 0)

@@ -90,7 +90,11 @@ func (q CellQuery) Request(cell group.ID) Request {
 
 // QueryCell reads one cell.
 func (c *Caller) QueryCell(ctx context.Context, cell group.ID, query CellQuery) (*wire.Answer, error) {
-	response, err := c.Call(ctx, query.Request(cell))
+	return c.read(ctx, query.Request(cell))
+}
+
+func (c *Caller) read(ctx context.Context, request Request) (*wire.Answer, error) {
+	response, err := c.Call(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +114,15 @@ func (c *Caller) QueryHome(ctx context.Context, home string, query CellQuery) (*
 			}
 			cell, _ = search.Cell(c.config.Table)
 		}
-		answer, err := c.QueryCell(ctx, cell, query)
+		request := query.Request(cell)
+		if c.config.Table.places(home, cell) {
+			request.Home = home
+		}
+		answer, err := c.read(ctx, request)
+		if err != nil && ctx.Err() == nil && request.Home != "" && !c.config.Table.places(home, cell) {
+			search = stream.HomeSearch{Home: home}
+			continue
+		}
 		if err != nil {
 			return nil, 0, search.Explain(err)
 		}

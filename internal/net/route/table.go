@@ -68,6 +68,11 @@ func (t *Table) Home(home string) (cell group.ID, known bool) {
 	return place.cell, known
 }
 
+func (t *Table) places(home string, cell group.ID) bool {
+	known, _ := t.Home(home)
+	return known == cell
+}
+
 // firstAt reports whether a cell is the first that a home was given to.
 func (t *Table) firstAt(home string, cell group.ID) bool {
 	t.mu.RLock()
