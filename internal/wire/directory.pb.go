@@ -1715,6 +1715,8 @@ type Probe struct {
 	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Asks for the ID of the site's disk.
 	Disk bool `protobuf:"varint,50,opt,name=disk,proto3" json:"disk,omitempty"`
+	// With disk: those that the sender has known the root's founders to have.
+	Offered []*FounderDisk `protobuf:"bytes,51,rep,name=offered,proto3" json:"offered,omitempty"`
 	// Asks for a bare echo in a datagram with the same padding.
 	Datagram bool   `protobuf:"varint,4,opt,name=datagram,proto3" json:"datagram,omitempty"`
 	Padding  []byte `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -1779,6 +1781,13 @@ func (x *Probe) GetDisk() bool {
 	return false
 }
 
+func (x *Probe) GetOffered() []*FounderDisk {
+	if x != nil {
+		return x.Offered
+	}
+	return nil
+}
+
 func (x *Probe) GetDatagram() bool {
 	if x != nil {
 		return x.Datagram
@@ -1814,6 +1823,59 @@ func (x *Probe) GetFormatsOf() []string {
 	return nil
 }
 
+// FounderDisk is a disk that was formatted to found the cluster.
+type FounderDisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FounderDisk) Reset() {
+	*x = FounderDisk{}
+	mi := &file_wire_directory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FounderDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FounderDisk) ProtoMessage() {}
+
+func (x *FounderDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FounderDisk.ProtoReflect.Descriptor instead.
+func (*FounderDisk) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FounderDisk) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *FounderDisk) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type Echo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1821,8 +1883,10 @@ type Echo struct {
 	// Whether the site's kernel lets it use BBR.
 	Bbr bool `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
 	// The disk's ID, if it was formatted to found the cluster.
-	Disk uint64     `protobuf:"fixed64,50,opt,name=disk,proto3" json:"disk,omitempty"`
-	Room *Echo_Room `protobuf:"bytes,30,opt,name=room,proto3" json:"room,omitempty"`
+	Disk uint64 `protobuf:"fixed64,50,opt,name=disk,proto3" json:"disk,omitempty"`
+	// As in the probe.
+	Offered []*FounderDisk `protobuf:"bytes,51,rep,name=offered,proto3" json:"offered,omitempty"`
+	Room    *Echo_Room     `protobuf:"bytes,30,opt,name=room,proto3" json:"room,omitempty"`
 	// The site's release.
 	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	Padding []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -1840,7 +1904,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1916,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1929,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+	return file_wire_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Echo) GetId() uint64 {
@@ -1894,6 +1958,13 @@ func (x *Echo) GetDisk() uint64 {
 		return x.Disk
 	}
 	return 0
+}
+
+func (x *Echo) GetOffered() []*FounderDisk {
+	if x != nil {
+		return x.Offered
+	}
+	return nil
 }
 
 func (x *Echo) GetRoom() *Echo_Room {
@@ -1955,7 +2026,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2038,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2079,7 @@ type MapPatch_List struct {
 
 func (x *MapPatch_List) Reset() {
 	*x = MapPatch_List{}
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2091,7 @@ func (x *MapPatch_List) String() string {
 func (*MapPatch_List) ProtoMessage() {}
 
 func (x *MapPatch_List) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2134,7 @@ type Echo_Room struct {
 
 func (x *Echo_Room) Reset() {
 	*x = Echo_Room{}
-	mi := &file_wire_directory_proto_msgTypes[20]
+	mi := &file_wire_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2146,7 @@ func (x *Echo_Room) String() string {
 func (*Echo_Room) ProtoMessage() {}
 
 func (x *Echo_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[20]
+	mi := &file_wire_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2159,7 @@ func (x *Echo_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo_Room.ProtoReflect.Descriptor instead.
 func (*Echo_Room) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{15, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Echo_Room) GetFree() int64 {
@@ -2290,22 +2361,27 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xde\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x93\x02\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
-	"\x04disk\x182 \x01(\bR\x04disk\x12\x1a\n" +
+	"\x04disk\x182 \x01(\bR\x04disk\x123\n" +
+	"\aoffered\x183 \x03(\v2\x19.kestrel.wire.FounderDiskR\aoffered\x12\x1a\n" +
 	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
 	"\apadding\x18\x05 \x01(\fR\apadding\x12.\n" +
 	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\x12\x16\n" +
 	"\x06groups\x18) \x01(\bR\x06groups\x12\x1d\n" +
 	"\n" +
-	"formats_of\x18x \x03(\tR\tformatsOf\"\x8f\x03\n" +
+	"formats_of\x18x \x03(\tR\tformatsOf\"1\n" +
+	"\vFounderDisk\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xc4\x03\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
 	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12\x12\n" +
-	"\x04disk\x182 \x01(\x06R\x04disk\x12+\n" +
+	"\x04disk\x182 \x01(\x06R\x04disk\x123\n" +
+	"\aoffered\x183 \x03(\v2\x19.kestrel.wire.FounderDiskR\aoffered\x12+\n" +
 	"\x04room\x18\x1e \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +
@@ -2331,7 +2407,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -2351,14 +2427,15 @@ var file_wire_directory_proto_goTypes = []any{
 	(*MapPatch)(nil),              // 15: kestrel.wire.MapPatch
 	(*DirectoryMessage)(nil),      // 16: kestrel.wire.DirectoryMessage
 	(*Probe)(nil),                 // 17: kestrel.wire.Probe
-	(*Echo)(nil),                  // 18: kestrel.wire.Echo
-	(*RegionEntry_RoundTrip)(nil), // 19: kestrel.wire.RegionEntry.RoundTrip
-	(*MapPatch_List)(nil),         // 20: kestrel.wire.MapPatch.List
-	nil,                           // 21: kestrel.wire.DirectoryMessage.VersionsEntry
-	nil,                           // 22: kestrel.wire.DirectoryMessage.BasesEntry
-	(*Echo_Room)(nil),             // 23: kestrel.wire.Echo.Room
-	(*Quotas)(nil),                // 24: kestrel.wire.Quotas
-	(*ReplicaStatus)(nil),         // 25: kestrel.wire.ReplicaStatus
+	(*FounderDisk)(nil),           // 18: kestrel.wire.FounderDisk
+	(*Echo)(nil),                  // 19: kestrel.wire.Echo
+	(*RegionEntry_RoundTrip)(nil), // 20: kestrel.wire.RegionEntry.RoundTrip
+	(*MapPatch_List)(nil),         // 21: kestrel.wire.MapPatch.List
+	nil,                           // 22: kestrel.wire.DirectoryMessage.VersionsEntry
+	nil,                           // 23: kestrel.wire.DirectoryMessage.BasesEntry
+	(*Echo_Room)(nil),             // 24: kestrel.wire.Echo.Room
+	(*Quotas)(nil),                // 25: kestrel.wire.Quotas
+	(*ReplicaStatus)(nil),         // 26: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -2368,13 +2445,13 @@ var file_wire_directory_proto_depIdxs = []int32{
 	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	24, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
+	25, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
 	4,  // 8: kestrel.wire.Map.charters:type_name -> kestrel.wire.Charter
 	6,  // 9: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
 	8,  // 10: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
 	3,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
 	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	19, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	20, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
 	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
 	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
 	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
@@ -2384,28 +2461,30 @@ var file_wire_directory_proto_depIdxs = []int32{
 	3,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
 	6,  // 21: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 22: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	24, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
+	25, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
 	4,  // 24: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
 	2,  // 25: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
 	3,  // 26: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
-	20, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
-	20, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
-	20, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
-	20, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
-	21, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	21, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
+	21, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
+	21, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
+	21, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
+	22, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
 	3,  // 32: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	22, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
+	23, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
 	15, // 34: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
 	17, // 35: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	18, // 36: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 37: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	25, // 38: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	23, // 39: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	19, // 36: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	18, // 37: kestrel.wire.Probe.offered:type_name -> kestrel.wire.FounderDisk
+	7,  // 38: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	26, // 39: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	18, // 40: kestrel.wire.Echo.offered:type_name -> kestrel.wire.FounderDisk
+	24, // 41: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -2421,7 +2500,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

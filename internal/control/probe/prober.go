@@ -29,6 +29,8 @@ const (
 type Prober struct {
 	// Disk answers AskDisks. It is set before the first call of Receive.
 	Disk uint64
+	// Offers, if it is set by then, takes the founders' disks that another site knows of, and returns those that this one does.
+	Offers func(heard ...*wire.FounderDisk) []*wire.FounderDisk
 	// Room, if it is set by then, describes the site's disk.
 	DiskSpace func() *wire.Echo_Room
 
@@ -48,6 +50,7 @@ func New(network transport.Network, roster group.Roster, replicas func() []*wire
 	return &Prober{
 		network: network, roster: roster, replicas: replicas, bbr: bbr, version: release.Name(),
 		waiting: map[uint64]chan *wire.Echo{}, leaders: map[group.ID]string{},
+		Offers: func(...*wire.FounderDisk) []*wire.FounderDisk { return nil },
 	}
 }
 
@@ -75,7 +78,7 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 			echo.Room = p.DiskSpace()
 		}
 		if probe.Disk {
-			echo.Disk = p.Disk
+			echo.Disk, echo.Offered = p.Disk, p.Offers(probe.Offered...)
 		}
 		p.network.Send(from, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
 	}
@@ -104,7 +107,7 @@ func (p *Prober) Probe(ctx context.Context, site string, id group.ID) *wire.Echo
 
 // AskDisks is like ProbeAll, and the echoes have the IDs of the sites' disks.
 func (p *Prober) AskDisks(ctx context.Context, sites []string) []*wire.Echo {
-	return p.askAll(ctx, sites, &wire.Probe{Disk: true})
+	return p.askAll(ctx, sites, &wire.Probe{Disk: true, Offered: p.Offers()})
 }
 
 // await numbers a probe, and returns where its echo will come.

@@ -24,14 +24,13 @@ const (
 )
 
 // canvass asks a group's founders for the IDs of their disks, again and again, until done is content or ctx ends.
-// Done gets nil unless each has just answered with one.
-func (s *Steward) canvass(ctx context.Context, id group.ID, founders []string, done func(disks []uint64) bool) {
+func (s *Steward) canvass(ctx context.Context, id group.ID, founders []string, done func(roll) bool) {
 	reminded := time.Now()
 	for wait, live := firstFounderPause, true; live; wait, live = min(wait+wait/4, lastFounderPause), sleep.For(ctx, wait) {
 		round, cancel := context.WithTimeout(ctx, founderPatience*wait)
 		r := callRoll(founders, s.Prober.AskDisks(round, founders))
 		cancel()
-		if done(r.disks) {
+		if done(r) {
 			return
 		}
 		if time.Since(reminded) >= founderReminder {
@@ -89,11 +88,11 @@ func (s *Steward) charterWhileLeading(ctx context.Context, incarnation uint64) {
 	ready := make(chan *wire.Charter, len(quorums))
 	for _, quorum := range quorums {
 		canvassers.Go(func() {
-			s.canvass(ctx, group.ID(quorum.Group), quorum.Voters, func(disks []uint64) bool {
-				if disks != nil {
-					ready <- &wire.Charter{Group: quorum.Group, Disks: disks}
+			s.canvass(ctx, group.ID(quorum.Group), quorum.Voters, func(r roll) bool {
+				if r.disks != nil {
+					ready <- &wire.Charter{Group: quorum.Group, Disks: r.disks}
 				}
-				return disks != nil
+				return r.disks != nil
 			})
 		})
 	}

@@ -27,6 +27,9 @@ import (
 //   - The root's charter is the incarnation, a digest of the IDs of all its founders' disks. A disk takes one incarnation in its life.
 //   - Every other group's is in the root's map. The root writes it once, when it has heard the ID of each founder's disk.
 //
+// A founder of the root whose disk is replaced after some have agreed is like any voter with a lost disk. The others find their own
+// in the digest by the disks that were offered earlier, and the new one joins them empty.
+//
 // No charter names a disk that is formatted later, so silence and empty disks prove nothing and need not be judged.
 // Only new disks at all the root's founders make a second root, and its nodes talk to none of the first. See models/founding.pml.
 type Genesis struct {
@@ -52,6 +55,25 @@ func NewGenesis(site, dataDir string, disk uint64, founding []*wire.Map) *Genesi
 	return g
 }
 
+// Attach has a founder of the root exchange the founders' disks with the others, until the root has run. It comes before the first probe.
+func (g *Genesis) Attach(s *Steward) {
+	rootless := func() bool { return s.Maps.Atlas().Root().GetIncarnation() == 0 }
+	founders := s.Maps.Atlas().Quorum(group.Root).GetVoters()
+	if g.disk == 0 || !rootless() || !slices.Contains(founders, s.Site) {
+		return
+	}
+	known := loadOffers(g.dataDir, founders)
+	s.Prober.Offers = func(heard ...*wire.FounderDisk) []*wire.FounderDisk {
+		if !rootless() {
+			return nil
+		}
+		if err := known.note(append(heard, &wire.FounderDisk{Site: s.Site, Id: g.disk})...); err != nil {
+			s.Log.Warn("cannot save the IDs of the founders' disks", "error", err)
+		}
+		return known.all()
+	}
+}
+
 // Awaits reports whether the disk may yet found a group. Until then it must start no empty replica of it. The first election
 // needs an answer from every founder, so a group then holds nothing before all have its state.
 func (g *Genesis) Awaits(id group.ID) bool {
@@ -68,7 +90,7 @@ func (g *Genesis) Run(ctx context.Context, s *Steward, adopt func(incarnation ui
 			defer g.undecided.Delete(seed.ID)
 			var named bool
 			if seed.ID == group.Root {
-				named = s.agreeOnRoot(ctx, seed.Voters, adopt)
+				named = slices.Contains(s.agreeOnRoot(ctx, seed.Voters, adopt), g.disk)
 			} else {
 				named = slices.Contains(s.awaitCharter(ctx, seed.ID), g.disk)
 			}
@@ -100,22 +122,32 @@ func (g *Genesis) Run(ctx context.Context, s *Steward, adopt func(incarnation ui
 	return ctx.Err()
 }
 
-// agreeOnRoot reports whether the node's incarnation is that of the disks which the root's founders have now.
-// Only the root's map shows that it never will be: what the node has heard may be from just after a disk was replaced.
-func (s *Steward) agreeOnRoot(ctx context.Context, founders []string, adopt func(uint64) bool) (named bool) {
+// agreeOnRoot returns the disks that the node's incarnation names, or nil if the root's map shows first that it has been founded.
+func (s *Steward) agreeOnRoot(ctx context.Context, founders []string, adopt func(uint64) bool) (named []uint64) {
 	since := time.Now()
-	s.canvass(ctx, group.Root, founders, func(disks []uint64) bool {
+	s.canvass(ctx, group.Root, founders, func(r roll) bool {
 		if s.Maps.Atlas().Root().GetIncarnation() != 0 {
 			return true
 		}
-		named = disks != nil && adopt(incarnationOf(disks))
-		if disks == nil {
+		// The disks are saved before the incarnation that names them.
+		offered := s.Prober.Offers(r.offered...)
+		if r.disks != nil && adopt(incarnationOf(r.disks)) {
+			named = r.disks
+			return true
+		}
+		if len(r.silent) > 0 || s.Incarnation() == 0 {
 			since = time.Now()
-		} else if !named && time.Since(since) >= founderReminder {
+			return false
+		}
+		if disks := namedBy(s.Incarnation(), founders, offered); r.keepsMostOf(disks) {
+			named = disks
+			return true
+		}
+		if time.Since(since) >= founderReminder {
 			since = time.Now()
 			s.Log.Error(replacedDisk)
 		}
-		return named
+		return false
 	})
 	return named
 }

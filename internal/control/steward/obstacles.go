@@ -19,7 +19,7 @@ const (
 	namedFounders = 8
 
 	formatAllAgain = "If the cluster has never served, stop every node, empty every data directory, and format each again with --new-cluster"
-	replacedDisk   = "a founder of the root has had a new disk since others agreed on its old one, so the root cannot start. " + formatAllAgain
+	replacedDisk   = "a founder of the root has had a new disk since others agreed on its old one, and too few of the agreed disks are known to be left, so the root cannot start. " + formatAllAgain
 )
 
 // roll is what founders have said of their disks.
@@ -27,6 +27,15 @@ type roll struct {
 	// disks is nil unless each has answered with one.
 	disks               []uint64
 	silent, unformatted []string
+	// present are the disks of those that have answered. Offered has these too, and all that they know of.
+	present []uint64
+	offered []*wire.FounderDisk
+}
+
+// keepsMostOf reports whether enough of some disks are left for their group's first election.
+func (r roll) keepsMostOf(named []uint64) bool {
+	lost := slices.DeleteFunc(slices.Clone(named), func(disk uint64) bool { return slices.Contains(r.present, disk) })
+	return 2*len(lost) < len(named)
 }
 
 func callRoll(founders []string, echoes []*wire.Echo) (r roll) {
@@ -37,11 +46,12 @@ func callRoll(founders []string, echoes []*wire.Echo) (r roll) {
 		case echo.Disk == 0:
 			r.unformatted = append(r.unformatted, founders[i])
 		default:
-			r.disks = append(r.disks, echo.Disk)
+			r.present = append(r.present, echo.Disk)
+			r.offered = append(append(r.offered, echo.Offered...), &wire.FounderDisk{Site: founders[i], Id: echo.Disk})
 		}
 	}
-	if len(r.disks) < len(founders) {
-		r.disks = nil
+	if len(r.present) == len(founders) {
+		r.disks = r.present
 	}
 	return r
 }
@@ -68,14 +78,15 @@ func (s *Steward) FoundingObstacles(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, obstaclesTimeout)
 	defer cancel()
 	r := callRoll(founders, s.Prober.AskDisks(ctx, founders))
-	return r.obstacles(rootless, s.Incarnation())
+	return r.obstacles(founders, rootless, s.Incarnation())
 }
 
 // obstacles takes whether these are the founders of a root that has yet to run, and the incarnation that the node has heard of.
-func (r roll) obstacles(rootless bool, incarnation uint64) (obstacles []string) {
+func (r roll) obstacles(founders []string, rootless bool, incarnation uint64) (obstacles []string) {
 	agreed := rootless && incarnation != 0
 	otherDisks := r.disks != nil && incarnationOf(r.disks) != incarnation
-	if agreed && (otherDisks || len(r.unformatted) > 0) {
+	replaced := agreed && len(r.silent) == 0 && (otherDisks || len(r.unformatted) > 0)
+	if replaced && !r.keepsMostOf(namedBy(incarnation, founders, r.offered)) {
 		return []string{replacedDisk}
 	}
 	if len(r.unformatted) > 0 {
