@@ -11,8 +11,8 @@ const lossWindow = 16
 // A link with so many gaps is lossy. With 5% loss, one in 20 is at any moment.
 const lossyGaps = 3
 
-// So many heartbeats in a row are no luck: at 90% loss they come once in 10,000.
-const gaplessBeats = 4
+// Heavy loss is judged by this many heartbeats that have come. At 90% loss, they all follow short gaps once in 800 times.
+const leapWindow = 4
 
 // A leader remembers for so many ticks that it lacked a majority.
 const unheardTicks = 20
@@ -34,7 +34,7 @@ func (l *loss) take(number uint64) {
 		l.missed = l.missed<<gap | (1<<gap - 2)
 	}
 	l.skipped = number > l.newest+1
-	l.leaps = l.leaps << 1 % (1 << gaplessBeats)
+	l.leaps = l.leaps << 1 % (1 << leapWindow)
 	if number < l.newest {
 		l.leaps = 0
 	} else if l.newest > 0 && number > l.newest+2 {
@@ -62,7 +62,7 @@ func (p *Peer) gaps() uint32 { return max(p.loss.gaps(), p.Heartbeat.Gaps) }
 
 // Lossy reports whether the link to a peer keeps losing packets.
 func (p *Peer) Lossy() bool {
-	silentAgain := p.loss.leaps != 0 && !p.Heard() && p.SilentFor() >= HeardFor
+	silentAgain := !p.Steady() && !p.Heard() && p.SilentFor() >= HeardFor
 	return p.gaps() >= lossyGaps || silentAgain
 }
 
@@ -76,8 +76,8 @@ func (p *Peer) Failing() bool {
 	return deaf || p.loss.heavy()
 }
 
-// Gapless reports whether the peer's last few heartbeats have all come.
-func (p *Peer) Gapless() bool { return !p.loss.skipped && p.loss.missed%(1<<gaplessBeats) == 0 }
+// Steady reports whether none of the peer's last few heartbeats came after a long gap.
+func (p *Peer) Steady() bool { return p.loss.leaps == 0 }
 
 // Lossy reports whether every majority needs one of the leader's lossy links.
 // Of five voters, one in a region that loses packets is left with only its neighbour.
