@@ -103,7 +103,7 @@ func TestOneVoterIsBenchedOnlyIfTwoOfFiveAreSilent(t *testing.T) {
 
 func TestNoVoterIsBenchedIfEverySurvivorOutlivesAReboot(t *testing.T) {
 	for durable, voters := range map[string]int{"135": 5, "1234": 4} {
-		plan := Planner{Set: setOf([]uint64{1, 2, 3, 4, 5}, nil), Silent: func(site string) bool { return strings.Contains("24", site) }}
+		plan := Planner{Set: setOf([]uint64{1, 2, 3, 4, 5}, nil), Silent: func(site string) bool { return site == "2" || site == "4" }}
 		plan.Durable = func(site string) bool { return strings.Contains(durable, site) }
 		require.Len(t, plan.Bench().Voters, voters, durable)
 	}
