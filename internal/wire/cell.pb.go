@@ -2927,9 +2927,11 @@ type ListQuery struct {
 	// Only records that wait for an heir.
 	Waiting bool `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The records are as their events have left them, and have their heritage.
-	ForFeed       bool `protobuf:"varint,140,opt,name=for_feed,json=forFeed,proto3" json:"for_feed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForFeed bool `protobuf:"varint,140,opt,name=for_feed,json=forFeed,proto3" json:"for_feed,omitempty"`
+	// The prefix is that of a home's reservations, and those of one host may come as one record that has their sums.
+	SumReservations bool `protobuf:"varint,150,opt,name=sum_reservations,json=sumReservations,proto3" json:"sum_reservations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListQuery) Reset() {
@@ -3007,6 +3009,13 @@ func (x *ListQuery) GetWaiting() bool {
 func (x *ListQuery) GetForFeed() bool {
 	if x != nil {
 		return x.ForFeed
+	}
+	return false
+}
+
+func (x *ListQuery) GetSumReservations() bool {
+	if x != nil {
+		return x.SumReservations
 	}
 	return false
 }
@@ -5013,7 +5022,9 @@ type Deal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Heirs []*Deal_Heir           `protobuf:"bytes,1,rep,name=heirs,proto3" json:"heirs,omitempty"`
 	// More heirs have room than are named, so no bundle is split for want of one.
-	Abridged      bool `protobuf:"varint,2,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	Abridged bool `protobuf:"varint,2,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	// Records have not waited long, so one that was revoked may wait on for another standby to bring room. From format 7.
+	Patient       bool `protobuf:"varint,150,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5058,6 +5069,13 @@ func (x *Deal) GetHeirs() []*Deal_Heir {
 func (x *Deal) GetAbridged() bool {
 	if x != nil {
 		return x.Abridged
+	}
+	return false
+}
+
+func (x *Deal) GetPatient() bool {
+	if x != nil {
+		return x.Patient
 	}
 	return false
 }
@@ -7071,7 +7089,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12.\n" +
 	"\x04feed\x18\x8c\x01 \x01(\v2\x17.kestrel.wire.FeedQueryH\x00R\x04feed\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
-	"\x04kind\"\xb3\x01\n" +
+	"\x04kind\"\xdf\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
@@ -7079,7 +7097,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06values\x18\x05 \x01(\bR\x06values\x12\x18\n" +
 	"\awaiting\x18\x06 \x01(\bR\awaiting\x12\x1a\n" +
-	"\bfor_feed\x18\x8c\x01 \x01(\bR\aforFeed\"\x82\x01\n" +
+	"\bfor_feed\x18\x8c\x01 \x01(\bR\aforFeed\x12*\n" +
+	"\x10sum_reservations\x18\x96\x01 \x01(\bR\x0fsumReservations\"\x82\x01\n" +
 	"\vStreamQuery\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
@@ -7327,10 +7346,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abare_ms\x18\x15 \x01(\rR\x06bareMs\x12\x1d\n" +
 	"\atouched\x18< \x01(\x04H\x00R\atouched\x88\x01\x01B\n" +
 	"\n" +
-	"\b_touched\"\x87\x01\n" +
+	"\b_touched\"\xa2\x01\n" +
 	"\x04Deal\x12-\n" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x12\x1a\n" +
-	"\babridged\x18\x02 \x01(\bR\babridged\x1a4\n" +
+	"\babridged\x18\x02 \x01(\bR\babridged\x12\x19\n" +
+	"\apatient\x18\x96\x01 \x01(\bR\apatient\x1a4\n" +
 	"\x04Heir\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04tier\x18\x02 \x01(\rR\x04tier\"n\n" +

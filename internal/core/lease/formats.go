@@ -139,4 +139,6 @@ const (
 	nearNamesakes
 	// A cancel also stops a copy of its acquire that was sent through another node.
 	cancelsStopCopies
+	// A revoked record waits for another standby's room before it returns to its owner.
+	revokesAwaitRoom
 )
