@@ -5,6 +5,7 @@ import argparse
 import os
 import queue
 import random
+import re
 import runpy
 import subprocess
 import sys
@@ -17,26 +18,15 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 CORES_PER_LANE = 4
 CASE_SECONDS = 420
-PASSED, FAILED, NO_VERDICT = 0, 1, 2
+PASSED, FAILED, NO_VERDICT, CRASHED = 0, 1, 2, 3
+# Go prints this as a program panics, or meets a fatal error of the runtime.
+CRASH = re.compile(rb"^(?:panic|fatal error): .*(?:\n.*){0,20}", re.MULTILINE)
 # A set-up that failed says nothing about the product. It is tried again, with its cores to itself.
 CASES_PER_LANE = (2, 1, 1)
 # Each commit is checked by all of this area, the known issues, and so many of the other cases.
 MAIN_AREA, SHARE = "failover", 40
 # These fill their cores on purpose, so they run only when they are named, and alone.
 ALONE = "overload"
-# These areas kill a controller to stand for its machine's death, which no node can prove.
-SILENT_DEATHS = {
-    "adoption",
-    "clients",
-    "disks",
-    "failover",
-    "fleet",
-    "history",
-    "moves",
-    "reports",
-    "restore",
-    "wide",
-}
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
 
@@ -46,8 +36,8 @@ class Result:
     output: str
 
 
-def known_issues() -> list[str]:
-    lines = (line.strip() for line in (HERE / "known-issues.txt").read_text("utf-8-sig").splitlines())
+def listed(file: str) -> list[str]:
+    lines = (line.strip() for line in (HERE / file).read_text("utf-8-sig").splitlines())
     return [line for line in lines if line and not line.startswith("#")]
 
 
@@ -75,15 +65,26 @@ def play(argv: list[str]) -> None:
         sys.exit(NO_VERDICT)
 
 
-def isolate(argv: list[str], under: list[str], capture: bool) -> subprocess.CompletedProcess[str]:
+def crash_in(folder: str) -> str:
+    """Return the first crash in the logs below a folder, with its reason last, or nothing."""
+    # A replica's own files are named by number.
+    for log in Path(folder).glob("**/[!0-9]*.log"):
+        if log.is_file() and (found := CRASH.search(log.read_bytes())):
+            trace = found[0].decode(errors="replace")
+            return f"{trace}\n{log.name}: {trace.splitlines()[0]}\n"
+    return ""
+
+
+def isolate(argv: list[str], under: list[str], capture: bool) -> Result:
     """Play a case in namespaces and a scratch folder of its own, so that nothing of it outlives it."""
     command = [*under, "unshare", "-nmpf", "--mount-proc", "--kill-child", "sh", "-c", ISOLATED, "-"]
     command += [sys.executable, "-u", str(HERE / "run.py"), "--play", *argv]
     with tempfile.TemporaryDirectory(prefix="case", ignore_cleanup_errors=True) as scratch:
         os.chmod(scratch, 0o1777)
         own = {"CASE_IS_ISOLATED": "1", "PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch}
-        presence = {"KESTREL_PRESENCE": "off"} if Path(argv[0]).parent.name in SILENT_DEATHS else {}
-        return subprocess.run(
+        case = "/".join(Path(argv[0]).parts[-2:])
+        presence = {"KESTREL_PRESENCE": "off"} if case in listed("silent-deaths.txt") else {}
+        done = subprocess.run(
             command,
             env=presence | os.environ | own,
             stdin=subprocess.DEVNULL,
@@ -92,6 +93,9 @@ def isolate(argv: list[str], under: list[str], capture: bool) -> subprocess.Comp
             text=True,
             errors="replace",
         )
+        crash = crash_in(scratch)
+        code = done.returncode if done.returncode in (PASSED, FAILED) else NO_VERDICT
+        return Result(CRASHED if crash else code, (done.stdout or "") + crash)
 
 
 def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, Result]:
@@ -104,13 +108,12 @@ def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, 
         lane = lanes.get()
         began = time.monotonic()
         limits = ["timeout", "-s", "KILL", str(CASE_SECONDS), "taskset", "-c", lane]
-        done = isolate([str(HERE / case), *arguments], limits, capture=True)
+        result = isolate([str(HERE / case), *arguments], limits, capture=True)
         lanes.put(lane)
-        code = done.returncode if done.returncode in (PASSED, FAILED) else NO_VERDICT
-        figure = done.stdout.strip().rpartition("\n")[2]
-        verdict = ("passes", "fails", "no verdict")[code]
+        figure = result.output.strip().rpartition("\n")[2]
+        verdict = ("passes", "fails", "no verdict", "crashes")[result.code]
         print(f"{verdict:10} {time.monotonic() - began:3.0f} s  {case}: {figure[:200]}", flush=True)
-        return Result(code, done.stdout)
+        return result
 
     with ThreadPoolExecutor(lanes.qsize()) as pool:
         return dict(zip(cases, pool.map(run, cases), strict=True))
@@ -137,8 +140,8 @@ def main() -> int:
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
     args = parser.parse_args()
     os.chdir(HERE.parent)
-    cases, known = every_case(), known_issues()
-    for name in args.names + known:
+    cases, known = every_case(), listed("known-issues.txt")
+    for name in args.names + known + listed("silent-deaths.txt"):
         if not any(name in (case, case.partition("/")[0]) for case in cases):
             parser.error(f"{name} is no case or area")
     if args.names:
@@ -169,6 +172,8 @@ if __name__ == "__main__":
             print(f"usage: {sys.argv[2]} KESTREL [control]", file=sys.stderr)
             sys.exit(NO_VERDICT)
         paths = map(os.path.abspath, sys.argv[2:4])
-        sys.exit(isolate([*paths, *sys.argv[4:]], [], capture=False).returncode)
+        alone = isolate([*paths, *sys.argv[4:]], [], capture=False)
+        print(alone.output, end="")
+        sys.exit(alone.code)
     else:
         sys.exit(main())
