@@ -63,7 +63,7 @@ for broken in 0 16; do check recovery $broken N=5 TERMS=3 STANDS=7 ROLLED=0 WIPE
 
 check permit 0
 for broken in 1 2 3 4 5 6 7 8 9; do check permit $broken; done
-for broken in 0 10 11 12; do check permit $broken SECOND=1; done
+for broken in 0 10 11 12 13 14; do check permit $broken SECOND=1; done
 
 check move 0 N=3 EPOCHS=4
 for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
