@@ -16,7 +16,7 @@ import (
 const sweptAtOnce = 16
 
 // Reserve takes part of a host that a search has found, for as long as the lease that it returns. However many
-// tools race, the reservations that they hold together never exceed what the host reports as "NAME_capacity".
+// tools race, the reservations that they hold together never exceed the "NAME_capacity" that the last of them saw.
 // Within about 3 s searches see the rest as "NAME_left". The host must have the label "reserve_in", which names a home.
 //
 // It takes one commit, which saves value in the reservation's record, and one read. It fails with [ErrHeld] if too little

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -17,20 +18,22 @@ import (
 	"example.com/kestrel/internal/shared/limits"
 )
 
+// connect dials with a new certificate of one controller.
+func (s secured) connect(prefix string) (api kestrelv1.OwnershipClient, serial string) {
+	dir, config := s.issue("controller/billing", "--prefix", prefix)
+	conn, err := grpc.NewClient(s.Sites[0].Addr, grpc.WithTransportCredentials(credentials.NewTLS(config)))
+	require.NoError(s, err)
+	s.Cleanup(func() { conn.Close() })
+	certs, err := pki.ReadCertificates(pki.FilesIn(dir).Cert)
+	require.NoError(s, err)
+	return kestrelv1.NewOwnershipClient(conn), pki.Serial(certs[0])
+}
+
 func TestAnOlderConnectionCountsOnlyOnceTheNewerCertificateIsRevoked(t *testing.T) {
 	t.Parallel()
 	s := secured{t, launchtest.Start(t, launch.Spec{Sites: []int{1}, ClientTLS: true})}
-	connect := func(prefix string) (api kestrelv1.OwnershipClient, serial string) {
-		dir, config := s.issue("controller/billing", "--prefix", prefix)
-		conn, err := grpc.NewClient(s.Sites[0].Addr, grpc.WithTransportCredentials(credentials.NewTLS(config)))
-		require.NoError(t, err)
-		t.Cleanup(func() { conn.Close() })
-		certs, err := pki.ReadCertificates(pki.FilesIn(dir).Cert)
-		require.NoError(t, err)
-		return kestrelv1.NewOwnershipClient(conn), pki.Serial(certs[0])
-	}
-	older, _ := connect("r0-s0/a/")
-	newer, serial := connect("r0-s0/")
+	older, _ := s.connect("r0-s0/a/")
+	newer, serial := s.connect("r0-s0/")
 	opened, err := older.OpenSession(t.Context(), &kestrelv1.OpenSessionRequest{TtlMs: uint32(limits.MaximumTTL.Milliseconds())})
 	require.NoError(t, err)
 	_, err = newer.Acquire(t.Context(), &kestrelv1.AcquireRequest{Session: opened.Session, Key: "r0-s0/b/x"})
@@ -100,4 +103,35 @@ func TestASpacesPrefixOpensNoOtherSpace(t *testing.T) {
 	out, err := s.as(home, "list", "users")
 	require.NoError(t, err, out)
 	require.NotContains(t, out, "users.")
+}
+
+func TestALeaseThatIsKeptOutsideANarrowedCertificatePassesOn(t *testing.T) {
+	t.Parallel()
+	s := secured{t, launchtest.Start(t, launch.Spec{Sites: []int{1}, ClientTLS: true})}
+	wide, _ := s.connect("r0-s0/")
+	narrow, _ := s.connect("r0-s0/a/")
+	opened, err := wide.OpenSession(t.Context(), &kestrelv1.OpenSessionRequest{TtlMs: uint32(limits.MaximumTTL.Milliseconds())})
+	require.NoError(t, err)
+	const inside, outside = "r0-s0/a/x", "r0-s0/b/x"
+	for _, key := range []string{inside, outside} {
+		_, err = wide.Acquire(t.Context(), &kestrelv1.AcquireRequest{Session: opened.Session, Key: key})
+		require.NoError(t, err)
+	}
+	operator, err := client.Dial([]string{s.Sites[0].Addr}, client.WithTLS(s.TLS))
+	require.NoError(t, err)
+	defer operator.Close()
+	rival, err := operator.Open(t.Context(), client.Controller{Name: "rival"})
+	require.NoError(t, err)
+
+	// The session goes on renewing, and ignores the recall.
+	renewal := &kestrelv1.RenewRequest{Session: opened.Session}
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		renewal.Sequence++
+		_, err := narrow.Renew(t.Context(), renewal)
+		require.NoError(c, err)
+		_, err = rival.TryAcquire(t.Context(), outside)
+		require.NoError(c, err)
+	}, 2*patience, limits.RenewalPeriod)
+	_, err = rival.TryAcquire(t.Context(), inside)
+	require.ErrorIs(t, err, client.ErrHeld)
 }

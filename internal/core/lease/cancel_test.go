@@ -111,6 +111,15 @@ func TestACancelLeavesWhatItsLeaseHasWritten(t *testing.T) {
 	require.Equal(t, "saved", string(c.read("h/a").Value))
 }
 
+func TestACancelledAcquireOfANewKeyLeavesAnEmptyRecordWithNoOwner(t *testing.T) {
+	c, unknown := newCell(t), acquire(1, "h/new")
+	c.ok(unknown)
+	c.ok(cancel(1, "h/new", unknown.Id))
+	left := c.read("h/new")
+	require.Empty(t, left.Owner)
+	require.Zero(t, left.Version)
+}
+
 func TestACancelSaysWhetherItsWaiterMayHaveBeenGranted(t *testing.T) {
 	c, first, second := newCell(t), inPool("", acquire(2, "h/a")), acquire(3, "h/a")
 	fence := c.ok(createBundle(1, "label", "h/a")).Grant.Fence
