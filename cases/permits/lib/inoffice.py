@@ -2,11 +2,10 @@
 
 A leader that stutters alone gives way within seconds, before such a case's fault begins. It stays if the voter beside it stutters too,
 as on one overloaded hypervisor."""
-import os, runpy, sys
+import runpy, sys
 from typing import Any, Iterable
 
-FAILOVER = os.path.join(os.path.dirname(os.path.realpath(__file__)), "../../failover")
-sys.path.insert(0, FAILOVER + "/lib")
+sys.path.insert(0, "cases/failover/lib")
 import wan
 from harness import need
 from launcher import numbers_of
@@ -32,4 +31,4 @@ class Fleet(wan.Fleet):
 
 def play(case: str) -> None:
     wan.Fleet = Fleet
-    runpy.run_path(f"{FAILOVER}/{case}", run_name="__main__")
+    runpy.run_path(f"cases/failover/{case}", run_name="__main__")

@@ -166,6 +166,7 @@ func TestRecordsNeedNoParent(t *testing.T) {
 	o := start(t, "r1-s6", 7, 7, 7)
 	status := o.Status()
 	cell := groupNamed(status, "cell-1-1")
+	o.Expect(2, "unknown home", "get", "nowhere/key")
 	for _, parent := range []string{"root", "region-1"} {
 		for _, site := range groupNamed(status, parent).Voters {
 			if !slices.Contains(cell.Voters, site) {

@@ -35,7 +35,7 @@ func compile(text string) (*Query, error) {
 // matches reports whether a query holds for a host of site s1 in region r1.
 func matches(t testing.TB, q *Query, cpu float64) bool {
 	row := new(table.Builder).Row("h1", map[string]float64{"cpu": cpu, "ram_free": 4 << 30, "temp": -3, "zone": 1, "sim": 89990000111222333441},
-		map[string]string{"arch": "arm64", "rack": "12", "note": `it's "on"`})
+		map[string]string{"arch": "arm64", "rack": "12", "note": `it's "on"`, "aisle": "1b", "card": "89990000111222333441"})
 	row.Site = "s1"
 	blocks, err := table.DecodeBlocks(table.Encode([]table.Row{row}, 0), 0)
 	require.NoError(t, err)
@@ -49,6 +49,7 @@ var verdicts = map[string]bool{
 	"arch = arm64": true, "arch in (amd64, 'arm64')": true, "arch not in (arm64)": false, "arch = ARM64": false,
 	"rack = 12": true, "rack > 11": false, `note = "it's \"on\""`: true, `cpu in (1, 50)`: true,
 	"exists arch": true, "gpu exists": false, "not exists(gpu)": true, "gpu not exists": true,
+	"aisle = 1b": true, "aisle = 1": false, "card = 89990000111222333441": true, "card = 89990000111222333442": false,
 	// Agents of 0.6.0 report such words as numbers.
 	"zone = 1b": true, "zone != 1b": false, "sim = 89990000111222333441": true,
 	"zone = '1b'": false, "sim = '89990000111222333442'": false, "sim > 80000000000000000001": true, "ram_free = 4294967296b": true,

@@ -1,0 +1,32 @@
+# Are the checks as strict as the promises?
+
+A model-made review for 0.7.0. The reviewer wrote none of the changes in the first section. It did write the restorations in the second, which nobody else has reviewed.
+A verdict is from reading, unless a run is named.
+
+## Tests that fixes changed
+
+| Test | Change since 0.6.0 | Verdict |
+|---|---|---|
+| `TestRecordsNeedNoParent` | Without the root, an unknown home is refused, and not invalid | The old demand was [the bug](bugs/cut-node-denies-new-home.md). The test now also makes it while the root serves |
+| `TestAFollowedBackupRestoresTheLatestWrites` | Waits for the backup's file before it kills the command | As strict. The old wait implied that file, which used to come first |
+| `TestAHomeThatWasMovingToARetiredCellIsServedAgain` | Repeats a command while it says "still has a replica" | As strict. Any other answer ends the wait, and must be the old one |
+| `TestMatching` | Only new rows. One of them was later turned round: `zone = 1b` matches the number 1, as in 0.6.0, since old agents report it so | That left no row to tell long IDs apart unless quoted. Four rows on labels now do, and the manual says when to quote |
+| `restore/damaged-log-end-passes-vouch` | One region loses power 2.8 s before the rest, so that no entry follows the write | As strict. Its verdict and its demand on the set-up are unchanged |
+| `placing/old-members-drop-unknown-room` | Only its control, which CI never runs, still demanded a complete answer to another query | Weaker. Nodes of 0.6.0 cannot meet that, so the case now upgrades the region, cuts again, and demands it then |
+
+## Checks that had grown weaker by 0.6.0
+
+| Weakness | Now |
+|---|---|
+| Six cases lost their stuttering leader, which gave way before the fault | `permits/*stuttering-pair*` play each with the neighbouring voter stuttering too. The leader then stays, and they give no verdict unless it has |
+| Ten areas ran without presence | Only the cases in `cases/silent-deaths.txt` do, about 100 of 560 |
+| Any failure passed for a known issue, and a failed set-up was tried again | A panic in any log fails the run. A known issue that passes is still only reported, since some are races |
+| No model had permits with a change of voters | In `permit.pml` voters lag and are replaced, though only without sponsors. Spin rejects two new broken variants |
+| 19 of the simulator's usual seeds had lost their far regions | `TestAsManySeedsAsAreAskedForHaveFarRegions` runs 19 more |
+| Two planted bugs of recovery were said to need more than the default seeds | Both were planted again, and the default seeds catch both, each in the other of the two tests: a thaw that ignores the bar at seed 478, and a restore that does at the 696th run |
+| Only a case showed that a node takes back a lease outside a narrowed certificate | `TestALeaseThatIsKeptOutsideANarrowedCertificatePassesOn`, which fails if the node does not |
+
+Two excuses stay, because the product is right where they apply. A session that an entry ends cannot own the grant that the entry gave it.
+A place in a queue that was [withdrawn](bugs/checker-counts-withdrawn-place.md) is owed no turn.
+
+Port probing and the sidecar's protocol still have no model. Tests that need root or namespaces still skip without them; CI has both.
