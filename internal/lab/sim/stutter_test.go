@@ -40,3 +40,12 @@ func TestAStarvedLeaderHandsOverAcrossALinkThatHasFailed(t *testing.T) {
 		s.take(s.addController(s.byName["C2"], &wire.Controller{Name: "waiter"}, 0))
 	})
 }
+
+// The leader waits 5 s for its starved followers. They must not then wait as long for it.
+func TestAStarvedLeaderThatTurnsDeafIsWaitedForOnlyOnce(t *testing.T) {
+	require.Less(t, slowestOf(t, threeRegions(), 10, func(s scene) time.Duration {
+		s.starve(300 * time.Millisecond)
+		s.network.cut(s.except(s.region(0)...), s.region(0))
+		return s.await(time.Minute, "a leader elsewhere", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
+	}), leaderWithin)
+}

@@ -100,5 +100,12 @@ func (d *Detector) LeaderSlow() bool {
 	return p != nil && (p.Heartbeat.Slow || p.RoundTrip() > SlowCommit)
 }
 
+// LeaderGaveUp reports whether the leader has said that it hears neither a majority nor this replica. A starved one
+// says so only after its own patience, so its followers owe it no more.
+func (d *Detector) LeaderGaveUp() bool {
+	p := d.peer(d.leader.site)
+	return p != nil && !p.Heartbeat.Leading && !p.Heartbeat.InTouch && !p.Heartbeat.HearsYou
+}
+
 // LeaderIsGone reports whether the leader's machine has refused a connection since its last heartbeat.
 func (d *Detector) LeaderIsGone() bool { return d.leader.gone }

@@ -1,0 +1,10 @@
+# A starved leader that turned deaf was waited for twice
+
+- **Found by** the developers, who copied [an audit's late failover](../audit-of-the-burst.md#the-miss) into the simulator: the leader's region is deaf, a voter that is needed is cut off for a third of the time, and all nodes run half of the time.
+- **Showed:** the median election took 11.6 s, and 197 grants of 200 took over 15 s.
+- **Cause:** a starved leader takes silent followers to be there for 5.1 s. When it at last said that it had no majority, its starved followers gave it 5.1 s more, as they would a leader that had stalled.
+- **Fix:** a leader that says that it hears neither a majority nor the follower gets no patience.
+- **Result:** the median election takes 7.2 s, and the slowest 13.1 s. 28 grants of 200 were still late, by up to 5.6 s.
+- **Left:** the leader's own 5.1 s. Followers could cut that short, but a leader that is seconds behind with its reading looks the same to them, and we could not try that on an overloaded fleet. The audit's own run was not traced, so it may have had another cause.
+- **Cost:** none was measured.
+- **Test:** `TestAStarvedLeaderThatTurnsDeafIsWaitedForOnlyOnce`.
