@@ -46,6 +46,7 @@ Now status at any site asks the founders for their disks, and names the obstacle
 
 To start by itself, a disk would have to give up its incarnation. That is safe only if the root has never had a leader, and the replaced disk may have been that leader:
 the others would have to promise, on disk and all together, to follow none. We did not build a second agreement for the first seconds of a cluster that holds nothing.
+[That was wrong](bugs/reinstalled-founder-stops-founding.md): since 0.7.0 the founding goes on under the same incarnation.
 
 ## The model
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/kestrel/internal/wire"
 )
 
@@ -48,4 +50,21 @@ func TestAStarvedLeaderThatTurnsDeafIsWaitedForOnlyOnce(t *testing.T) {
 		s.network.cut(s.except(s.region(0)...), s.region(0))
 		return s.await(time.Minute, "a leader elsewhere", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
 	}), leaderWithin)
+}
+
+// A known issue. The election needs region C, which is cut off for a third of the time.
+func TestBlipsStillPutOffTheSuccessorOfADeafStarvedLeader(t *testing.T) {
+	slowest := slowestOf(t, threeRegions(), 30, func(s scene) time.Duration {
+		s.starve(400 * time.Millisecond)
+		var blip func()
+		blip = func() {
+			s.after(800*time.Millisecond, s.network.split(s.region(2), s.except(s.region(2)...)))
+			s.after(2500*time.Millisecond, blip)
+		}
+		blip()
+		s.runFor(s.between(5*time.Second, 8*time.Second))
+		s.network.cut(s.except(s.region(0)...), s.region(0))
+		return s.await(20*time.Second, "a leader elsewhere", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
+	})
+	require.Greater(t, slowest, leaderWithin, "the known issue is gone")
 }
