@@ -98,8 +98,19 @@ func failureError(failure *kestrelv1.Failure) error {
 	if failure.AskAgain {
 		return fmt.Errorf("%w %w", err, errAskAgain)
 	}
+	if failure.RefusedPrefix != "" {
+		return prefixError{err, failure.RefusedPrefix}
+	}
 	return err
 }
+
+// prefixError is a refusal that holds for all new keys with a prefix.
+type prefixError struct {
+	error
+	prefix string
+}
+
+func (e prefixError) Unwrap() error { return e.error }
 
 // attempts is the outcome of a call that may ask more than once.
 type attempts struct {

@@ -24,7 +24,7 @@ const (
 	placeTries, placeAmong = 4, 32
 	// Each round that fails doubles the choice, up to placeWidest.
 	placeWidest = 1024
-	// A home is passed over once so many of its hosts were refused. A quota or a certificate may concern only a few.
+	// A home is passed over once so many of its hosts were refused without word of which others would be.
 	placeRefusals = 8
 	// An attempt gives way to other homes after placePatience. Each that does so doubles it, since all may be as slow.
 	placePatience = limits.RequestTimeout / 3
@@ -60,6 +60,10 @@ type placing struct {
 	full, refused map[string]bool
 	// refusals counts the latter by home.
 	refusals map[string]int
+	// closed has the prefixes of keys that a quota or the certificate has refused.
+	closed []string
+	// hiding is how many more hosts a search asks for, to get past those.
+	hiding int
 	// refusal is what the call says if no other host takes the work.
 	refusal  error
 	made     attempts
@@ -72,14 +76,20 @@ func newPlacing(q Query, search searchFunc, reserve reserveFunc) *placing {
 
 func (p *placing) run(ctx context.Context) (Host, *Lease, error) {
 	for lastFound := time.Now(); ; {
-		answer, err := p.search(ctx, p.nextQuery())
+		query := p.nextQuery()
+		answer, err := p.search(ctx, query)
 		if err != nil {
 			return Host{}, nil, cmp.Or(p.refusal, err)
 		}
+		found := len(answer.Hosts)
 		hosts := slices.DeleteFunc(answer.Hosts, p.passesOver)
 		switch {
 		case len(hosts) > 0:
 			lastFound = time.Now()
+		case found >= query.Limit:
+			// No query can leave out a prefix, so these may hide others.
+			p.hiding = 4 * found
+			continue
 		case !answer.Incomplete:
 			return Host{}, nil, cmp.Or(p.refusal, failf(ErrHeld, "no matching host has room"))
 		case time.Since(lastFound) >= handover.Covered:
@@ -121,7 +131,7 @@ func (p *placing) nextQuery(homes ...string) Query {
 		}
 		q.Where += fmt.Sprintf(" and %s not in (%s)", reservation.HomeLabel, strings.Join(quoted, ","))
 	}
-	tried := len(p.full) + len(p.refused)
+	tried := len(p.full) + len(p.refused) + p.hiding
 	if q.Limit += tried; q.AmongBest > 0 {
 		q.AmongBest += tried
 	}
@@ -134,7 +144,11 @@ func (p *placing) nextQuery(homes ...string) Query {
 
 func (p *placing) passesOver(host Host) bool {
 	home, _ := host.Label(reservation.HomeLabel)
-	return p.refused[host.ID] || p.refusals[home] >= placeRefusals
+	return p.refused[host.ID] || p.refusals[home] >= placeRefusals || p.isClosed(reservation.HostPrefix(home, host.ID))
+}
+
+func (p *placing) isClosed(keys string) bool {
+	return slices.ContainsFunc(p.closed, func(prefix string) bool { return strings.HasPrefix(keys, prefix) })
 }
 
 // try returns neither a lease nor an error if another host may do.
@@ -162,7 +176,15 @@ func (p *placing) try(ctx context.Context, host Host) (*Lease, error) {
 		return nil, p.made.outcome(err)
 	default:
 		p.refusal, p.refused[host.ID] = p.made.outcome(err), true
-		if p.refusals[home]++; attempt.Err() != nil {
+		if refusal := (prefixError{}); errors.As(err, &refusal) {
+			p.closed = append(p.closed, refusal.prefix)
+		} else {
+			p.refusals[home]++
+		}
+		if p.isClosed(reservation.HomePrefix(home)) {
+			p.refusals[home] = placeRefusals
+		}
+		if attempt.Err() != nil {
 			p.refusals[home] = placeRefusals
 			p.patience *= 2
 		}

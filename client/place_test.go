@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -32,6 +33,11 @@ func reserveByHome(ctx context.Context, host Host) (*Lease, error) {
 	if !sleep.For(ctx, cmp.Or(map[string]time.Duration{"dead": time.Hour, "slow": 10 * time.Second, "far": 6 * time.Second, "remote": 6 * time.Second, "distant": 6 * time.Second, "yonder": 6 * time.Second}[home], 50*time.Millisecond)) {
 		return nil, cmp.Or(map[string]error{"dead": ErrUnknown}[home], ErrRefused)
 	}
+	for _, prefix := range []string{"mixed/reserved/gpu-", "closed/"} {
+		if strings.HasPrefix(home+"/reserved/"+host.ID, prefix) {
+			return nil, failureError(&kestrelv1.Failure{OverQuota: true, RefusedPrefix: prefix})
+		}
+	}
 	if err := map[string]error{"full": ErrHeld, "quota": ErrOverQuota, "unknown": ErrInvalid}[home]; err != nil {
 		return nil, err
 	}
@@ -40,6 +46,10 @@ func reserveByHome(ctx context.Context, host Host) (*Lease, error) {
 
 func TestPlacingGetsPastTheBestHostsAndSaysFullOnlyIfItKnows(t *testing.T) {
 	free := hostsIn("free", 200)
+	mixed := hostsIn("mixed", 5001)
+	for i := range 5000 {
+		mixed[i].ID = fmt.Sprint("gpu-", i)
+	}
 	for name, fleet := range map[string]struct {
 		// hosts come best first. Searches give the full ones until lag has passed.
 		hosts      []Host
@@ -49,6 +59,9 @@ func TestPlacingGetsPastTheBestHostsAndSaysFullOnlyIfItKnows(t *testing.T) {
 	}{
 		"the best are full":        {hosts: append(hostsIn("full", 150), free...), lag: time.Hour},
 		"the best are over quota":  {hosts: append(hostsIn("quota", 5000), free...)},
+		"a quota spares one host":  {hosts: mixed},
+		"a quota spares none":      {hosts: mixed[:5000], want: ErrOverQuota},
+		"a quota has the home":     {hosts: hostsIn("closed", 5000), want: ErrOverQuota},
 		"the best have no home":    {hosts: append(hostsIn("unknown", 5000), free...)},
 		"the best home is dead":    {hosts: append(hostsIn("dead", 100), free...)},
 		"the only home is slow":    {hosts: hostsIn("slow", 3)},

@@ -34,6 +34,7 @@ func (l *Lease) ownRelease() *kestrelv1.ReleaseRequest {
 // outcome is unknown, the record goes to that controller or else to its pool. For the shortest pause
 // in the record's writes, call [Lease.PrepareHandoff] first.
 //
+// A namesake at another site gets the record only if neither of those two has one.
 // The lease's whole bundle goes with it. To hand its mates to the same controller then does nothing more.
 func (l *Lease) Handoff(ctx context.Context, to string) error {
 	if err := checkSuccessor(to); err != nil {

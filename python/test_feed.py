@@ -37,3 +37,16 @@ class FeedTest(unittest.TestCase):
             go_on.release()
             self.assertEqual(next(batches)["behind"], 0)
             self.assertEqual(requests[1], {"cursor": {"h": "p"}, "from_now": False})
+
+    def test_a_home_stays_unreachable_until_a_new_call_can_know(self) -> None:
+        def behind(made_ms: int, *unreachable: str) -> list[Message]:
+            return [_status(made_ms)[0] | {"behind": 1, "unreachable": list(unreachable)}]
+
+        change = [{"home": "other", "position": "p"}]
+        calls = [[behind(7000, "h")], [behind(1), change, behind(7000)]]
+
+        def call(_: Message) -> Generator[list[Message], None, None]:
+            yield from calls.pop(0)
+
+        batches = feed.batches(call, {"cursor": {}}, 3600)
+        self.assertEqual([next(batches).get("unreachable") for _ in range(3)], [["h"], None, []])

@@ -118,6 +118,10 @@ func (c change) drainSite(ctx context.Context, site string, undo bool) error {
 	}
 	return c.begin(ctx, "", &records.Watch, func(ctx context.Context) (*kestrelv1.Progress, error) {
 		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, records)
+		if err != nil {
+			// The map has changed, so no refusal speaks for the command.
+			err = status.Errorf(codes.Unknown, "done for the replicas of site %s, but not yet for its controllers: %s", site, status.Convert(err).Message())
+		}
 		if undo {
 			return &kestrelv1.Progress{Done: true, Detail: "the controllers of site " + site + " may inherit records"}, err
 		}

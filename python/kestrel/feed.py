@@ -16,6 +16,8 @@ _CURRENT_SECONDS = 3
 # A call whose statuses have come too late for so long is made again, since the fault may be a clock's.
 _LATE_SECONDS = 8
 _PAUSE_SECONDS = 0.2
+# A node takes up to so long to find that it cannot read a home. Until then the last call's word stands.
+_VERDICT_MS = 6000
 # The other end's clock may be slower than this one by such a part.
 _DRIFT = 0.001
 
@@ -65,12 +67,23 @@ def _one_call(call: Call, request: Message) -> Generator[_Page, None, None]:
     raise Refused("the feed was ended at its other end")
 
 
+def _unreachable(status: Message, before: list[str]) -> list[str]:
+    early = 0 < int(status.get("made_ms", 0)) < _VERDICT_MS
+    if early and not status["unreachable"] and status["behind"] >= len(before):
+        return before
+    return list(status["unreachable"])
+
+
 def _pages(call: Call, request: Message, patience: float) -> Generator[_Page, None, None]:
     heard = now()
+    unreachable: list[str] = []
     while True:
         try:
             with closing(_one_call(call, request)) as pages:
                 for page in pages:
+                    for status in (batch for batch in page[0] if not batch["home"]):
+                        unreachable = _unreachable(status, unreachable)
+                        status["unreachable"] = list(unreachable)
                     yield page
                     heard = now()
         except (Refused, Unknown) as error:

@@ -5,17 +5,19 @@ import copy
 import random
 import re
 import secrets
+import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
 from .client import Client, Host
-from .errors import Error, Held, Invalid, OverQuota
+from .errors import Error, Held, Invalid, NotFound, OverQuota
 from .lease import Lease
 from .session import Session
 from .transport import Message
 
 _SWEEPER = "reservation-sweeper"
 _SWEPT_AT_ONCE = 2
+_RIVAL_SECONDS = 0.05
 _MAX_AMOUNT = 1 << 53
 # A name may have slashes, but a home or an escaped host has none.
 _KEY = re.compile(r"[^/]*/reserved/[^/]*/[^,/]*((?:,[^,=]*=[0-9]+)+)")
@@ -109,4 +111,17 @@ def _sweep(client: Client, keys: list[str]) -> None:
         return
     with contextlib.suppress(Error), Session(client, _SWEEPER) as sweeper:
         for key in keys:
-            client.delete(key, sweeper.acquire(key, if_exists=True).fence)
+            with contextlib.suppress(NotFound):
+                client.delete(key, _take_ended(client, sweeper, key).fence)
+
+
+def _take_ended(client: Client, sweeper: Session, key: str) -> Lease:
+    """Wait for a rival that is sweeping the record, whose room is free only once it is gone."""
+    deadline = client.transport.deadline()
+    while True:
+        try:
+            return sweeper.acquire(key, if_exists=True)
+        except Held as held:
+            if not held.owner.startswith(_SWEEPER + "@") or deadline.left() < _RIVAL_SECONDS:
+                raise
+        time.sleep(_RIVAL_SECONDS)

@@ -287,7 +287,7 @@ func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Regi
 		if added.Awaited = !found || before.Awaited; found {
 			old := directory.Site(a.atlas.Map(id), site.Name)
 			verb, added.State = "change", old.GetState()
-			added.WithRegion = old.GetWithRegion()
+			added.WithRegion, added.RegionToo = old.GetWithRegion(), old.GetRegionToo()
 		} else if regionDrained(a.atlas.Map(id)) {
 			verb, added.State, added.WithRegion = "add drained", wire.SiteEntry_DRAINED, true
 		}

@@ -28,7 +28,11 @@ func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequ
 			return nil, cmp.Or(unread, missingSite(site))
 		}
 		err := s.Steward.Maps.Update(ctx, group.ID(region.Group), func(m *wire.Map) (*wire.Change, error) {
-			return planDrain(m, request)
+			change, err := planDrain(m, request)
+			if !request.Watch {
+				markRegionToo(m, change, regionDrained(m) && !request.Undo, s.atlas().Format())
+			}
+			return change, err
 		})
 		if err != nil {
 			return reversedOr(err, "site", site)

@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/control/overview"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
@@ -28,7 +29,9 @@ func (s *Server) DrainRegion(ctx context.Context, request *kestrelv1.DrainRegion
 		}
 		var sites []string
 		err = s.Steward.Maps.Update(ctx, group.ID(region.Group), func(m *wire.Map) (change *wire.Change, err error) {
-			change, sites, err = planEvacuation(m, request)
+			if change, sites, err = planEvacuation(m, request); err == nil && !request.Watch {
+				markRegionToo(m, change, !request.Undo, s.atlas().Format())
+			}
 			return change, err
 		})
 		if err != nil {
@@ -81,7 +84,30 @@ func planEvacuation(m *wire.Map, request *kestrelv1.DrainRegionRequest) (_ *wire
 // regionDrained reports whether a region is drained as a whole, and none of its sites has been put back in service since.
 func regionDrained(m *wire.Map) bool {
 	active := func(site *wire.SiteEntry) bool { return site.State == wire.SiteEntry_ACTIVE }
-	return slices.ContainsFunc(m.GetSites(), (*wire.SiteEntry).GetWithRegion) && !slices.ContainsFunc(m.GetSites(), active)
+	marked := func(site *wire.SiteEntry) bool { return site.WithRegion || site.RegionToo }
+	return slices.ContainsFunc(m.GetSites(), marked) && !slices.ContainsFunc(m.GetSites(), active)
+}
+
+// markRegionToo adds to a change whether the region is drained, at the sites that are off duty by name. They may be all that it has.
+func markRegionToo(m *wire.Map, change *wire.Change, drained bool, format replica.Format) {
+	if change == nil || m.Sealed || format < replica.Format070 {
+		return
+	}
+	for _, site := range m.Sites {
+		i := slices.IndexFunc(change.Sites, func(changed *wire.SiteEntry) bool { return changed.Name == site.Name })
+		if i >= 0 {
+			site = change.Sites[i]
+		}
+		marked := drained && site.State != wire.SiteEntry_ACTIVE && !site.WithRegion
+		if marked == site.RegionToo {
+			continue
+		}
+		if i < 0 {
+			site = proto.CloneOf(site)
+			change.Sites = append(change.Sites, site)
+		}
+		site.RegionToo = marked
+	}
 }
 
 // orderDuty tells every cell that some sites are off duty, or back on it.

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -76,4 +77,19 @@ func TestASiteThatJoinsADrainedRegionIsDrainedWithIt(t *testing.T) {
 	require.Equal(t, wire.SiteEntry_ACTIVE, stateOf("r1-s3"))
 	drain(true)
 	require.Equal(t, wire.SiteEntry_ACTIVE, stateOf("r0-s3"))
+}
+
+func TestARegionIsDrainedThoughAllItsSitesWereByName(t *testing.T) {
+	for _, format := range []replica.Format{replica.Format060, replica.Format070} {
+		m := &wire.Map{Group: 1, Version: 1, Sites: []*wire.SiteEntry{{Name: "a", State: wire.SiteEntry_DRAINED}, {Name: "b", State: wire.SiteEntry_RETIRING}}}
+		for _, undo := range []bool{false, true} {
+			change, _, err := planEvacuation(m, &kestrelv1.DrainRegionRequest{Undo: undo})
+			require.NoError(t, err)
+			markRegionToo(m, change, !undo, format)
+			m, err = directory.Changed(m, change)
+			require.NoError(t, err)
+			require.Equal(t, !undo && format == replica.Format070, regionDrained(m))
+			require.Equal(t, wire.SiteEntry_DRAINED, m.Sites[0].State)
+		}
+	}
 }

@@ -75,13 +75,13 @@ func (s *Steward) readDuties(ctx context.Context, m *wire.Map) (_ *wire.Map, err
 func missedDrains(m *wire.Map, stats *wire.Stats) (drains []*wire.Drain) {
 	drained, retiring, active := &wire.Drain{}, &wire.Drain{Retiring: true}, &wire.Drain{Undo: true}
 	for _, site := range m.GetSites() {
-		order := drained
+		order, mistaken := drained, stats.GetRetiring()
 		if m.Sealed || site.State == wire.SiteEntry_RETIRING {
-			order = retiring
+			order, mistaken = retiring, stats.GetOnlyDrained()
 		} else if site.State == wire.SiteEntry_ACTIVE {
 			order = active
 		}
-		if order.Undo == slices.Contains(stats.GetOffDuty(), site.Name) {
+		if order.Undo == slices.Contains(stats.GetOffDuty(), site.Name) || slices.Contains(mistaken, site.Name) {
 			order.Sites = append(order.Sites, site.Name)
 		}
 	}

@@ -33,3 +33,13 @@ func TestASiteHoldsTheRecordsOfAHomeThatIsMoving(t *testing.T) {
 		require.NotZero(t, held()["r0-s0"], "no cell has counted the home")
 	})
 }
+
+func TestACellHearsThatADrainedSiteIsRetiring(t *testing.T) {
+	m := &wire.Map{Sites: []*wire.SiteEntry{{Name: "a", State: wire.SiteEntry_RETIRING}}}
+	a := []string{"a"}
+	drains := missedDrains(m, &wire.Stats{OffDuty: a, OnlyDrained: a})
+	require.Len(t, drains, 1)
+	require.True(t, drains[0].Retiring)
+	require.Empty(t, missedDrains(m, &wire.Stats{OffDuty: a, Retiring: a}))
+	require.Empty(t, missedDrains(m, &wire.Stats{OffDuty: a}), "before format 7 a cell would never take it in")
+}

@@ -31,7 +31,7 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 	if acquire.RecallFor != 0 {
 		return s.recallFor(claim{s.sessions[SessionID(operation.Session)], acquire.RecallFor}, acquire.Key)
 	}
-	if refusal := cmp.Or(s.voided.refuse(h.Name, operation), s.checkAcquire(h, acquire)); refusal != nil {
+	if refusal := cmp.Or(s.voided.refuse(h.Name, operation), s.refuseCopy(operation), s.checkAcquire(h, acquire)); refusal != nil {
 		return refusal
 	}
 	c, result := s.attach(operation, acquire.Controller)

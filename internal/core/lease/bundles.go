@@ -140,14 +140,18 @@ func (s *State) arrived(lot []*record) {
 	s.keepPool(lot)
 	for _, r := range lot {
 		r.together = len(lot) > 1 && r.held() && s.has(bundleLots)
-		if s.has(joinersShareLots) && r.held() && r.owner.recalled > 0 {
+		switch {
+		case !s.has(joinersShareLots) || !r.held():
+		case !r.inherited && r.owner.inherited > 0:
+			s.join(r)
+		case r.owner.recalled > 0:
 			s.joinRecall(r)
 		}
 		s.heedRequests(r)
 	}
 }
 
-// join follows the grant of a record that its owner has asked for. If that adds it to an inherited lot, it fails back
+// join follows the grant of a record that its owner has asked for or been handed. If that adds it to an inherited lot, it fails back
 // with the lot, and does not draw the lot to the heir.
 func (s *State) join(r *record) {
 	owed := func(mate *record) bool {

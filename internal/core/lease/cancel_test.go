@@ -232,3 +232,16 @@ func TestNoIdentityPushesOutAnothersCancels(t *testing.T) {
 		c.expect(want, c.lateAcquire(1, 1<<40, 5))
 	}
 }
+
+func TestACancelStopsTheCopyOfItsAcquireThatAnotherNodeStillHas(t *testing.T) {
+	c := newCell(t)
+	late, resent := acquire(1, "h/1"), acquire(1, "h/1")
+	late.GetAcquire().Request, resent.GetAcquire().Request = 77, 77
+	c.ok(resent)
+	undo := cancel(1, "h/1", 77)
+	undo.GetCancel().Operation = resent.Id
+	c.ok(undo)
+	c.restart()
+	c.expect(wire.Code_CANCELLED, late)
+	require.Empty(t, c.read("h/1").Owner)
+}

@@ -15,6 +15,11 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.Episodes = s.history.latest(int(query.GetEpisodes()))
 	s.effort += len(s.attached) * scannedEffort
 	stats.OffDuty, stats.DutyOrders = s.saved.OffDuty, s.saved.DutyOrders
+	if s.has(drainsByOwnSite) {
+		retiring := setOf(s.saved.Retiring)
+		stats.Retiring = s.saved.Retiring
+		stats.OnlyDrained = slices.DeleteFunc(slices.Clone(s.saved.OffDuty), func(site string) bool { return retiring[site] })
+	}
 	if query.GetQuotas() {
 		stats.Quotas, stats.QuotasVersion = s.QuotaUse(), s.QuotasVersion()
 	}

@@ -127,11 +127,11 @@ func (s *State) keepOffDuty(changed []string, undo bool) {
 	s.saved.OffDuty = sites[max(len(sites)-maxDrains, 0):]
 }
 
-// keepRetiring follows keepOffDuty.
+// keepRetiring follows keepOffDuty. Only a steward's order comes from the map, and so can say that a drained site is not retiring.
 func (s *State) keepRetiring(drain *wire.Drain) {
 	retiring := setOf(s.saved.Retiring)
 	for _, site := range sitesOf(drain) {
-		retiring[site] = drain.Retiring && s.has(drainsByOwnSite)
+		retiring[site] = drain.Retiring && s.has(drainsByOwnSite) || retiring[site] && drain.BeforeOrder == 0
 	}
 	s.saved.Retiring = slices.DeleteFunc(slices.Clone(s.saved.OffDuty), func(site string) bool { return !retiring[site] })
 }

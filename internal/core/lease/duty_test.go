@@ -115,4 +115,20 @@ func TestASessionIsUndrainedByTheNameUnderWhichItIsListed(t *testing.T) {
 	c.ok(awayStandby(1))
 	c.order(&wire.Drain{Controller: "b@neighbour", Undo: true})
 	require.False(t, c.sessions[1].Draining)
+	require.True(t, c.takesBack(c.sessions[1]))
+}
+
+func TestARetirementFreesAwaySessionsWhetherADrainComesBeforeItOrAfter(t *testing.T) {
+	for _, drainedAgain := range []bool{false, true} {
+		c := newCell(t)
+		c.ok(awayStandby(1))
+		c.order(&wire.Drain{Site: "site", OffDuty: true})
+		require.Equal(t, []string{"site"}, c.census(nil, &wire.Stats{}).OnlyDrained)
+		c.order(&wire.Drain{Sites: []string{"site"}, OffDuty: true, Retiring: true, BeforeOrder: 2})
+		if drainedAgain {
+			c.order(&wire.Drain{Site: "site", OffDuty: true})
+		}
+		require.False(t, c.sessions[1].Draining, drainedAgain)
+		require.True(t, c.takesBack(c.sessions[1]), drainedAgain)
+	}
 }

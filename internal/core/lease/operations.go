@@ -123,7 +123,7 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 }
 
 // complete adds to a result what receipts leave out: the value that comes with a grant, the
-// places in a home's queues, withdrawn grants, and the homes that a drain has counted.
+// places in a home's queues, withdrawn grants, the keys of a full quota, and the homes that a drain has counted.
 func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.Result {
 	if c, home := s.sessions[SessionID(operation.Session)], operation.GetAttach().GetHome(); c != nil && home != "" {
 		result.Waiting = c.waitingIn(home)
@@ -142,6 +142,9 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 	}
 	if operation.GetRetirePool() != nil {
 		result.Homes = s.movedHomes()
+	}
+	if acquire := operation.GetAcquire(); acquire != nil && result.Code == wire.Code_OVER_QUOTA {
+		result.QuotaKeys = s.refusedKeys(acquire)
 	}
 	if result.Grant == nil {
 		return result

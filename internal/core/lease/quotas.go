@@ -71,24 +71,52 @@ func (h *home) meter(key string, records, bytes int) {
 // quota, one that moves 100 bytes from one record to another applies, and so does one that only shrinks a value.
 func (s *State) refuseExcess(h *home, mutations []*wire.Mutation) *wire.Result {
 	for i := range h.meters {
-		m := &h.meters[i]
-		records, bytes := s.growth(m.keys, mutations)
-		if passes(m.quota.Records, m.records, records) {
-			return failure(wire.Code_OVER_QUOTA, "the quota of %s allows %d records in a home, and %s would have %d", m.quota.Prefix, *m.quota.Records, h.Name, m.records+records)
+		if refusal := s.refuseUnder(&h.meters[i], h, mutations); refusal != nil {
+			return refusal
 		}
-		if passes(m.quota.Bytes, m.bytes, bytes) {
-			return failure(wire.Code_OVER_QUOTA, "the quota of %s allows %d bytes in a home, and %s would have %d", m.quota.Prefix, *m.quota.Bytes, h.Name, m.bytes+bytes)
-		}
+	}
+	return nil
+}
+
+func (s *State) refuseUnder(m *meter, h *home, mutations []*wire.Mutation) *wire.Result {
+	records, bytes := s.growth(m.keys, mutations)
+	if passes(m.quota.Records, m.records, records) {
+		return failure(wire.Code_OVER_QUOTA, "the quota of %s allows %d records in a home, and %s would have %d", m.quota.Prefix, *m.quota.Records, h.Name, m.records+records)
+	}
+	if passes(m.quota.Bytes, m.bytes, bytes) {
+		return failure(wire.Code_OVER_QUOTA, "the quota of %s allows %d bytes in a home, and %s would have %d", m.quota.Prefix, *m.quota.Bytes, h.Name, m.bytes+bytes)
 	}
 	return nil
 }
 
 // refuseCreation is refuseExcess for an acquire of a record that does not exist.
 func (s *State) refuseCreation(h *home, acquire *wire.Acquire) *wire.Result {
-	if len(h.meters) == 0 || len(acquire.Create) > 0 {
-		return s.refuseExcess(h, acquire.Create)
+	if len(h.meters) == 0 {
+		return nil
 	}
-	return s.refuseExcess(h, []*wire.Mutation{{Key: acquire.Key}})
+	return s.refuseExcess(h, createdBy(acquire))
+}
+
+func createdBy(acquire *wire.Acquire) []*wire.Mutation {
+	if len(acquire.Create) > 0 {
+		return acquire.Create
+	}
+	return []*wire.Mutation{{Key: acquire.Key}}
+}
+
+// refusedKeys is what the keys begin with under the widest quota that refuses an acquire.
+func (s *State) refusedKeys(acquire *wire.Acquire) (keys string) {
+	h := s.homes[limits.HomeOf(acquire.Key)]
+	if h == nil {
+		return ""
+	}
+	for _, m := range h.meters {
+		wider := keys == "" || len(m.keys) < len(keys)
+		if wider && s.refuseUnder(&m, h, createdBy(acquire)) != nil {
+			keys = m.keys
+		}
+	}
+	return keys
 }
 
 func passes(limit *uint64, used, more int) bool {

@@ -160,3 +160,11 @@ func BenchmarkWriteUnderQuotas(b *testing.B) {
 		})
 	}
 }
+
+func TestARefusedAcquireNamesTheKeysOfTheWidestFullQuota(t *testing.T) {
+	c := newCell(t)
+	c.setQuotas(&wire.Quotas{Version: 1, List: []*wire.Quota{
+		{Prefix: "h/gpu-1", Records: new(uint64(0))}, {Prefix: "*/gpu-", Records: new(uint64(0))}, {Prefix: "h/", Records: new(uint64(9))},
+	}})
+	require.Equal(t, "h/gpu-", c.expect(wire.Code_OVER_QUOTA, acquire(1, "h/gpu-1")).QuotaKeys)
+}

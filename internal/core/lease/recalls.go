@@ -40,9 +40,17 @@ func (s *State) PlanRecalls(limit int, ready, steady func(SessionID) bool) []*wi
 // takesBack reports whether records may fail back to a session. Before format 7 a site's drain does not reach those of its
 // controllers that had to open elsewhere, but must not be undone by them.
 func (s *State) takesBack(c *session) bool {
-	own := c.Controller.OwnSite
-	return c.Controller.Failback && !c.Draining &&
-		(own == "" || !slices.Contains(s.saved.OffDuty, own) && !s.keptDrained(&wire.Controller{Name: c.Controller.Name, Site: own}))
+	if !c.Controller.Failback || c.Draining {
+		return false
+	}
+	if c.Controller.OwnSite == "" {
+		return true
+	}
+	judged := c.Controller
+	if !s.has(drainsByOwnSite) {
+		judged = &wire.Controller{Name: judged.Name, Site: judged.OwnSite}
+	}
+	return !slices.Contains(s.saved.OffDuty, s.dutySite(judged)) && !s.keptDrained(judged)
 }
 
 // newLot returns a held record's lot, or nil if the plan has met it before.

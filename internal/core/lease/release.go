@@ -39,7 +39,7 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 	owner, lot, result := r.owner.session, s.heldLot(r), &wire.Result{}
 	byOwner := owner.id == SessionID(operation.Session)
 	if release.To != "" {
-		target := s.addressee(release.To, lot)
+		target := s.addressee(release, lot)
 		if target == nil {
 			return failure(wire.Code_NO_TARGET, "no controller named %q can take %q", release.To, r.key)
 		}
@@ -145,23 +145,6 @@ func (s *State) returnsToOwner(r *record) bool {
 
 func requested(r *record) bool {
 	return slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall })
-}
-
-// addressee finds the newest session of the name that may hold some records of one owner: an older
-// one is likely a dead predecessor that has not expired yet.
-func (s *State) addressee(name string, lot []*record) (target *session) {
-	rank := func(c *session) uint64 {
-		if c == lot[0].owner.session && s.has(handoffsToNamesakes) {
-			return 0
-		}
-		return c.Attachment
-	}
-	for _, c := range s.attached {
-		if c.named(name) && s.mayHold(c, lot...) && (target == nil || rank(c) > rank(target)) {
-			target = c
-		}
-	}
-	return target
 }
 
 // Namesake is the newest session that has another's name, attached after it and is ready, or zero.

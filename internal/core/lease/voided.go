@@ -39,7 +39,7 @@ func (v *voided) refuse(home string, operation *wire.Operation) *wire.Result {
 	switch entry := v.entries[voidedName{home, SessionID(operation.Session)}]; {
 	case entry == nil:
 	case slices.Contains(entry.Acquires, requestOf(operation)):
-		return &wire.Result{Code: wire.Code_CANCELLED, Detail: "this request ID has been cancelled under this session token"}
+		return cancelledID()
 	case entry.Floor != 0 && operation.GetAcquire().Date <= entry.Floor:
 		return &wire.Result{Code: wire.Code_CANCELLED, AskAgain: true, Detail: "the request is no newer than some that its session has cancelled"}
 	}
@@ -49,7 +49,8 @@ func (v *voided) refuse(home string, operation *wire.Operation) *wire.Result {
 // void makes sure that an acquire never applies from now on.
 func (s *State) void(h *home, session SessionID, identity string, cancel *wire.Cancel) {
 	if s.receipts.find(cmp.Or(cancel.Operation, cancel.Acquire)) != nil {
-		// It has arrived, and the horizon stops any copy that outlasts its receipt.
+		// It has arrived, and the horizon stops any attempt by that node that outlasts its receipt.
+		s.voidCopies(s.sessions[session], cancel.Acquire)
 		return
 	}
 	entry := s.takeVoided(voidedName{h.Name, session})
@@ -62,6 +63,29 @@ func (s *State) void(h *home, session SessionID, identity string, cancel *wire.C
 	}
 	s.putVoided(entry, maxVoided)
 	s.trimVoided()
+}
+
+// voidCopies stops an acquire that a caller or a proxy has also sent through another node. Unlike a mark this ends with
+// the attachment, so that a later session with the same token may use the ID.
+func (s *State) voidCopies(c *session, acquire uint64) {
+	if c == nil || !s.has(cancelsStopCopies) || slices.Contains(c.Cancelled, acquire) {
+		return
+	}
+	c.Cancelled = append(c.Cancelled, acquire)
+	c.Cancelled = c.Cancelled[max(len(c.Cancelled)-maxVoided, 0):]
+	s.unsaved.session(c.id)
+}
+
+// refuseCopy returns the answer to an acquire that voidCopies has stopped, or nil.
+func (s *State) refuseCopy(operation *wire.Operation) *wire.Result {
+	if c := s.sessions[SessionID(operation.Session)]; c != nil && slices.Contains(c.Cancelled, requestOf(operation)) {
+		return cancelledID()
+	}
+	return nil
+}
+
+func cancelledID() *wire.Result {
+	return &wire.Result{Code: wire.Code_CANCELLED, Detail: "this request ID has been cancelled under this session token"}
 }
 
 // takeVoided removes an entry and returns it, or an empty one.

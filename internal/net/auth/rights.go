@@ -50,6 +50,22 @@ func (id Identity) MayUseKey(key string) error {
 	return id.Deny("use %q", key)
 }
 
+// DeniedPrefix is the shortest beginning of a key, within its home, under which the caller may use nothing. With a
+// certificate for "nyc/web-", that of "nyc/gpu-1" is "nyc/g". It is empty if there is none.
+func (id Identity) DeniedPrefix(key string) string {
+	home, name, _ := strings.Cut(key, "/")
+	for length := range name {
+		start := name[:length]
+		if !slices.ContainsFunc(id.Prefixes, func(prefix string) bool {
+			names, opened := limits.Opens(prefix, home)
+			return opened && (strings.HasPrefix(names, start) || strings.HasPrefix(start, names))
+		}) {
+			return home + "/" + start
+		}
+	}
+	return ""
+}
+
 // MayReadKey checks reading a key. Given a prefix within one home, it checks every key under it.
 func (id Identity) MayReadKey(key string) error { return id.mayRead(key, limits.Covers) }
 

@@ -117,6 +117,7 @@ func OfResult(result *wire.Result, err error, key string) error {
 	}
 	f := Of(err)
 	f.Detail.Owner, f.Detail.Versions, f.Detail.AskAgain = result.GetOwner(), result.GetVersions(), result.GetAskAgain()
+	f.Detail.RefusedPrefix = strings.Clone(result.GetQuotaKeys())
 	if f.Detail.Reason == kestrelv1.Failure_HELD && result.Owner != "" {
 		f.Detail.Message = fmt.Sprintf("%s is held by %s", key, result.Owner)
 	}

@@ -19,7 +19,11 @@ var errUndated = failure.New(kestrelv1.Failure_UNKNOWN, "the request has no rene
 func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish finisher) (*route.Operation, error) {
 	home, err := who.home(request.GetKey())
 	if err != nil {
-		return nil, err
+		refusal := failure.Of(err)
+		if refusal.Detail.Reason == kestrelv1.Failure_DENIED {
+			refusal.Detail.RefusedPrefix = who.DeniedPrefix(request.Key)
+		}
+		return nil, refusal
 	}
 	if err := checkAcquire(request); err != nil {
 		return nil, err
@@ -34,7 +38,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	}
 	requestID := cmp.Or(request.RequestId, rand.Uint64()|1)
 	body := who.operation()
-	// No client sends an acquire again, so only the router's own attempts need the same ID.
+	// Only the router's own attempts need the same ID. A copy through another node is known by its request's.
 	who.signUnder(body, requestID, s.opening.Load())
 	body.Renewal = s.renewal.Load()
 	date := cmp.Or(request.Renewal, body.Renewal)

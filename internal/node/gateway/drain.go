@@ -38,6 +38,8 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	send := g.toCells
 	if request.Session == "" {
 		send = g.toEveryCell
+	} else if s, err := g.session(who); err == nil && !request.Undo {
+		send = s.sparing(request.UnusedCells)
 	}
 	successor, err := g.drainSuccessor(ctx, who, request, held.cells())
 	if err != nil {

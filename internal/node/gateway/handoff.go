@@ -49,6 +49,8 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		body.Kind = &wire.Operation_Release{Release: &wire.Release{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences, Unseen: request.Unseen,
 			NoReturn: request.NoReturn, Declined: request.Declined, OwnerOnly: !who.Uses(request.Key),
+			// A namesake elsewhere may be attached already, and must not come before one that has yet to be invited.
+			NearOnly: salt != secondTry && request.To != "" && !strings.Contains(request.To, "@"),
 		}}
 		op := simple(body, home, request.Key, finish)
 		op.Deadline = deadline

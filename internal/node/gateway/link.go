@@ -29,6 +29,8 @@ type link struct {
 	declaring bool
 	// reclaimAt is when the leases that lie outside it are to be withdrawn, or zero.
 	reclaimAt time.Time
+	// drains counts the orders to drain that are repeated in the background, of which only the last goes on.
+	drains int
 
 	// sequence and barrier are the confirmation that the client may see, and withheld a later one
 	// whose barrier has not been delivered. news says that the client has yet to be told.

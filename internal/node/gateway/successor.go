@@ -81,8 +81,8 @@ func (s *session) replaces(leaving *wire.Leaver, name string) bool {
 	return name != "" || s.controller.Succeeds(leaving.Controller)
 }
 
-// prepareSuccessor returns the ID of a leaving session's successor, or zero. A session that has been carried
-// here may have left its successor at the node of its own site.
+// prepareSuccessor returns the ID of a leaving session's successor, or zero. Either of the two may have been
+// carried away from the node of their own site.
 func (g *Server) prepareSuccessor(ctx context.Context, s *session, name string, cells []group.ID) (uint64, error) {
 	leaving := &wire.Leaver{Session: s.who.session, Identity: s.who.name, Controller: s.certified.Load()}
 	for _, cell := range cells {
@@ -105,15 +105,15 @@ func (g *Server) prepareSuccessor(ctx context.Context, s *session, name string, 
 	return 0, nil
 }
 
-// inviteSuccessor has the node of a session's own site prepare its successor, unless that is this one. It returns
-// zero if there is none, or that node is silent.
+// inviteSuccessor has other nodes prepare a session's successor: that of its own site, and those that stand in for it.
+// It returns zero if there is none, or its node is silent.
 func (g *Server) inviteSuccessor(ctx context.Context, leaving *wire.Leaver, name string) uint64 {
 	site := leaving.Controller.BaseSite()
 	_, known := g.config.Topology().Site(site)
-	if !known || site == g.config.Site || name == "" && (leaving.Controller.Pool == "" || len(leaving.Cells) == 0) {
+	if !known || name == "" && (leaving.Controller.Pool == "" || len(leaving.Cells) == 0) {
 		return 0
 	}
-	ctx, cancel := awaitingSuccessor(ctx)
+	ctx, cancel := leavingHalf(ctx, joinPatience)
 	defer cancel()
 	return g.inviter.InviteSuccessor(ctx, site, leaving, name)
 }
@@ -133,9 +133,8 @@ func (g *Server) offerSuccessor(invitation *wire.Invitation, answer func(*wire.I
 	answer(&wire.InvitationAnswer{Successor: successor.who.session, Attached: true})
 }
 
-// awaitingSuccessor leaves at least half of a call's time for the cells.
-func awaitingSuccessor(ctx context.Context) (context.Context, context.CancelFunc) {
-	patience := joinPatience
+// leavingHalf bounds a wait, so that at least half of a call's time is left after it.
+func leavingHalf(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
 	if deadline, set := ctx.Deadline(); set {
 		patience = min(patience, time.Until(deadline)/2)
 	}
@@ -155,7 +154,7 @@ func (s *session) join(ctx context.Context, cells []uint64) {
 		}
 	}
 	s.unlock()
-	ctx, cancel := awaitingSuccessor(ctx)
+	ctx, cancel := leavingHalf(ctx, joinPatience)
 	defer cancel()
 	for range cells {
 		select {

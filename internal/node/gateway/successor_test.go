@@ -155,3 +155,13 @@ func TestAnUpgradeFindsItsSuccessorAfterItsSiteHasBeenRetired(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return len(upgraded.Leases()) == len(keys) }, patience, 10*time.Millisecond)
 }
+
+func TestASessionAtItsOwnSiteFindsItsSuccessorAtANeighbour(t *testing.T) {
+	c := newCluster(t)
+	old := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "meter", Pool: "pool"})
+	old.hold("east/a", "value")
+	// Without a capacity, it can get the record only as a successor.
+	away := c.openAway(client.Controller{Name: "meter", Pool: "pool", Failback: true})
+	require.NoError(t, old.Close(c.ctx))
+	require.Eventually(t, func() bool { return len(away.Leases()) == 1 }, patience, 10*time.Millisecond)
+}

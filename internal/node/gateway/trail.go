@@ -17,11 +17,18 @@ func (g *Server) noteOperator(who caller, op *kestrelv1.Operation) {
 	}
 }
 
-// notePushed is noteOperator for a record that the session has not asked for, as an heir or in a handoff.
+// notePushed is noteOperator for a record that no request of the session may have named: one that it inherits, is handed, or
+// gets with the rest of a bundle. A recall counts too, since it may be the first that the session is sent of its lease.
 func (g *Server) notePushed(who caller, grant *wire.Grant) {
-	if g.audits(who) && grant.Acquire == 0 && !grant.Recalled && !grant.Repeated {
-		g.config.Trail.Note(trail.Record, who.name, who.connection, func() (action, outcome string) { return "receive " + grant.Key, "granted" })
+	named := grant.Acquire != 0 && grant.Bundle == ""
+	if !g.audits(who) || named || grant.Repeated {
+		return
 	}
+	outcome := "granted"
+	if grant.Recalled {
+		outcome = "recalled"
+	}
+	g.config.Trail.Note(trail.Record, who.name, who.connection, func() (string, string) { return "receive " + grant.Key, outcome })
 }
 
 func (g *Server) audits(who caller) bool {

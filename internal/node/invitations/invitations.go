@@ -1,7 +1,6 @@
 package invitations
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -144,32 +143,6 @@ func (n *Inviter) Invite(controller, home, key string, deadline, stoppedAt time.
 		}
 	}
 	return nil
-}
-
-// InviteSuccessor has a site's node find the successor of a session that leaves, and attach it to that one's cells. It returns
-// zero if there is none, or the node is silent. If ctx ends first, the successor may not have reached them all.
-func (n *Inviter) InviteSuccessor(ctx context.Context, site string, leaving *wire.Leaver, name string) (successor uint64) {
-	i := n.openInvitation(&wire.Invitation{Controller: name, Leaver: leaving}, 2*invitationTries)
-	defer i.Close()
-	again := time.NewTicker(handoffPatience/invitationTries + n.roundTripTo(site))
-	defer again.Stop()
-	n.send(site, &wire.StandbyMessage{Invitation: i.message})
-	for tries := 1; ; {
-		select {
-		case answer := <-i.answers:
-			if successor = answer.Successor; successor == 0 || answer.Attached {
-				return successor
-			}
-			again.Stop()
-		case <-again.C:
-			if tries++; tries > invitationTries {
-				return 0
-			}
-			n.send(site, &wire.StandbyMessage{Invitation: i.message})
-		case <-ctx.Done():
-			return successor
-		}
-	}
 }
 
 func (n *Inviter) roundTripTo(site string) time.Duration {

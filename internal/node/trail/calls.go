@@ -66,13 +66,19 @@ func (r *Registrar) intercept(ctx context.Context, request any, info *grpc.Unary
 		return handler(ctx, request)
 	}
 	from, action := addressOf(ctx), shortName(info.FullMethod)+fields(request.(proto.Message).ProtoReflect())
-	if page := [...]string{from, action}; info.FullMethod == kestrelv1.Backup_RestorePage_FullMethodName && r.restoring.Swap(page) == page {
-		return handler(ctx, request)
-	}
-	written := r.Trail.Note(kind, caller.String(), from, func() (string, string) { return action, "begun" })
+	page, restores := [...]string{from, action}, info.FullMethod == kestrelv1.Backup_RestorePage_FullMethodName
+	// A restore's first page stands for those that follow it, for as long as they succeed.
+	follows := restores && r.restoring.Swap(page) == page
+	written := !follows && r.Trail.Note(kind, caller.String(), from, func() (string, string) { return action, "begun" })
 	response, err := handler(ctx, request)
 	if written {
 		r.Trail.tell(kind, caller.String(), from, action, outcomeOf(response, err))
+	}
+	if restores && err != nil {
+		r.restoring.Store([2]string{})
+	}
+	if follows && err != nil {
+		r.Trail.Changed(ctx, action, outcomeOf(response, err))
 	}
 	return response, err
 }

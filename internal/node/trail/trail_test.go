@@ -117,3 +117,19 @@ func TestAStopCountsWhatWasOmitted(t *testing.T) {
 	})
 	require.Contains(t, log.String(), "omitted=7")
 }
+
+func TestARestoresPageThatFailsHasALineAndSoHasTheNext(t *testing.T) {
+	trail, log := textTrail()
+	registrar := &Registrar{Trail: trail}
+	ctx := auth.With(t.Context(), auth.Identity{Role: auth.RoleOperator, Name: "admin"})
+	restore := func(outcome error) string {
+		log.Reset()
+		info := &grpc.UnaryServerInfo{FullMethod: kestrelv1.Backup_RestorePage_FullMethodName}
+		_, _ = registrar.intercept(ctx, &kestrelv1.RestorePageRequest{}, info, func(context.Context, any) (any, error) { return nil, outcome })
+		return log.String()
+	}
+	require.Contains(t, restore(nil), "outcome=ok")
+	require.Empty(t, restore(nil))
+	require.Contains(t, restore(context.Canceled), "canceled")
+	require.Contains(t, restore(nil), "outcome=ok")
+}

@@ -1,0 +1,60 @@
+package lease
+
+import (
+	"cmp"
+	"strings"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// nearness is how well a session fits the site that a handoff names or implies.
+type nearness int
+
+const (
+	// itself is the session that hands the records over.
+	itself nearness = iota
+	elsewhere
+	atHome
+	atSite
+)
+
+// addressee finds the session that a handoff of some records of one owner means. Of those that are as near, it is
+// the newest: an older one is likely a dead predecessor that has not expired yet.
+func (s *State) addressee(handoff *wire.Release, lot []*record) (target *session) {
+	least, best := itself, itself
+	if handoff.NearOnly && s.has(nearNamesakes) {
+		least = atHome
+	}
+	for _, c := range s.attached {
+		if !c.named(handoff.To) || !s.mayHold(c, lot...) {
+			continue
+		}
+		near := s.nearness(c, handoff.To, lot[0])
+		if near < least {
+			continue
+		}
+		if target == nil || cmp.Or(cmp.Compare(near, best), cmp.Compare(c.Attachment, target.Attachment)) > 0 {
+			target, best = c, near
+		}
+	}
+	return target
+}
+
+func (s *State) nearness(c *session, name string, r *record) nearness {
+	site := c.Controller.BaseSite()
+	switch {
+	case c == r.owner.session && s.has(handoffsToNamesakes):
+		return itself
+	case !s.has(nearNamesakes):
+	case strings.Contains(name, "@"):
+		// Another site's controller that had to open there is listed under the same name.
+		if name == c.origin {
+			return atSite
+		}
+	case site == r.owner.Controller.BaseSite():
+		return atSite
+	case site == r.home.Name:
+		return atHome
+	}
+	return elsewhere
+}
