@@ -147,7 +147,7 @@ var gapReasons = map[kestrelv1.Coverage_Gap]string{
 	kestrelv1.Coverage_UNREACHABLE:  "did not answer in time",
 	kestrelv1.Coverage_TOO_OLD:      "has matches older than the maximum age",
 	kestrelv1.Coverage_CUT_SHORT:    "the search stopped before it had seen every match",
-	kestrelv1.Coverage_OTHER_SITES:  "nodes disagree on which sites the fleet has",
+	kestrelv1.Coverage_OTHER_SITES:  "nodes disagree on which sites the fleet has, or cannot confirm them",
 	kestrelv1.Coverage_NO_WITNESS:   "the node is cut off, and cannot confirm the reports' ages",
 	kestrelv1.Coverage_LEFT_UNKNOWN: "cannot read what is reserved of some hosts",
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/shared/durable"
 	"example.com/kestrel/internal/shared/sleep"
@@ -35,16 +36,28 @@ func (n *Node) openKeyring() (err error) {
 	return nil
 }
 
-// startCertificates follows the node's files and other sites' revocations.
+// startCertificates follows the node's files and other sites' revocations. The node admits no client until it has
+// asked for those that it missed while it was down.
 func (n *Node) startCertificates() error {
-	w := &certificateWatch{Node: n}
+	w := &certificateWatch{Node: n, asked: make(chan struct{}, 1), informed: make(chan struct{})}
+	n.gate.Informed = w.informed
 	n.Maps.Gossip.Revocations.Spread(n.keyring.Revocations())
 	n.Go("certificates", w.run)
+	n.Go("missed revocations", func(ctx context.Context) error {
+		if n.Topology().SiteCount() > 1 {
+			rootVoters, _ := n.Routes.Voters(group.Root)
+			n.Maps.Gossip.Settle(ctx, rootVoters)
+		}
+		w.asked <- struct{}{}
+		return nil
+	})
 	return nil
 }
 
 type certificateWatch struct {
 	*Node
+	// asked says that other sites have answered, or had their time. informed is closed once their lists are in force.
+	asked, informed chan struct{}
 	// saved is the version of the revocations on disk.
 	saved uint64
 	// reported holds the last error that was logged under each message.
@@ -62,7 +75,12 @@ func (w *certificateWatch) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case lists := <-spread.Offers:
-			w.report("cannot use another site's revocations", w.keyring.Learn(lists))
+			w.learn(lists)
+		case <-w.asked:
+			for range len(spread.Offers) {
+				w.learn(<-spread.Offers)
+			}
+			close(w.informed)
 		case <-look.C:
 			look.Reset(sleep.ToBeat(certificateInterval))
 			reloaded = w.reload()
@@ -77,6 +95,10 @@ func (w *certificateWatch) run(ctx context.Context) error {
 		spread.Spread(after)
 		w.save(after)
 	}
+}
+
+func (w *certificateWatch) learn(lists []byte) {
+	w.report("cannot use another site's revocations", w.keyring.Learn(lists))
 }
 
 func (w *certificateWatch) reload() (changed bool) {

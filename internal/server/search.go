@@ -34,8 +34,23 @@ func (n *Node) startSearch() error {
 	n.Search = service
 	service.OpenOutbox(n.Config.DataDir, n.Log)
 	n.Go("search", service.Run)
+	n.Go("sites", func(ctx context.Context) error {
+		service.ConfirmSites(ctx, n.readSites)
+		return nil
+	})
 	n.Go("agents", n.shedAgents)
 	return nil
+}
+
+// readSites brings a region's map up to date, unless it can gain no site any more.
+func (n *Node) readSites(ctx context.Context, region string) error {
+	atlas := n.Maps.Atlas()
+	entry := atlas.Region(region)
+	if entry == nil || atlas.Map(group.ID(entry.Group)).GetSealed() {
+		return nil
+	}
+	_, err := n.Maps.Read(ctx, group.ID(entry.Group))
+	return err
 }
 
 // noteUnsavedHosts comes before the node saves anything, which would hide what release its disk is from.

@@ -204,8 +204,7 @@ func TestACutOffSitesHostsAreAwaitedThoughAnotherSiteWasRetiredFirst(t *testing.
 	}
 }
 
-// This is a known issue. All that these nodes receive is as if the other side were dead: see journal/search-limits.md.
-func TestASideOfASplitStillLacksASiteThatWasAddedOnTheOther(t *testing.T) {
+func TestASideOfASplitFlagsARegionThatMayHaveGainedASiteOnTheOther(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
 	added := s.Site("r0-s2")
 	split(1, append([]*Site{added}, s.Sites[6:]...))
@@ -217,9 +216,13 @@ func TestASideOfASplitStillLacksASiteThatWasAddedOnTheOther(t *testing.T) {
 		}
 	}
 	s.newRack("host", 5, added)
+	s.Site("r0-s0").kestrel().DoubtSites(true)
 	s.Run(30 * time.Second)
 	require.NotEmpty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)
-	answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Regions: []string{"r0"}})
-	require.Empty(t, answer.Rows)
-	require.Empty(t, answer.Missing)
+	for _, asker := range []string{"r0-s0", "r0-s1", "r1-s0"} {
+		answer := s.await(t, asker, &kestrelv1.SearchRequest{Regions: []string{"r0"}})
+		require.Empty(t, answer.Rows)
+		require.Equal(t, []string{"r0/ OTHER_SITES"}, missing(answer))
+		require.Empty(t, s.await(t, asker, &kestrelv1.SearchRequest{Sites: []string{"r0-s0"}}).Missing)
+	}
 }

@@ -16,6 +16,8 @@ import (
 type Gate struct {
 	// Refused, if set, hears of each connection whose certificate the authority has issued, and that is turned away.
 	Refused func(identity, from string, cause error)
+	// Informed, if set, holds up every handshake until it is closed.
+	Informed <-chan struct{}
 
 	keyring *Keyring
 	mu      sync.Mutex
@@ -36,6 +38,13 @@ func (g *Gate) Config(protocols ...string) *tls.Config {
 			conn, ok := hello.Conn.(*gatedConn)
 			if !ok {
 				return nil, errors.New("the connection did not come through the gate")
+			}
+			if g.Informed != nil {
+				select {
+				case <-g.Informed:
+				case <-hello.Context().Done():
+					return nil, hello.Context().Err()
+				}
 			}
 			config := g.keyring.AcceptConfig(protocols...)
 			config.VerifyConnection = func(state tls.ConnectionState) error {

@@ -242,6 +242,9 @@ func reachedNone(coverage []*kestrelv1.Coverage) bool {
 // gaps counts those that are the fleet's own fault, and may pass.
 func gaps(covers []handover.Cover) (count int) {
 	for _, cover := range covers {
+		if doubtsSites(cover) {
+			continue
+		}
 		if cover.Gap != kestrelv1.Coverage_NONE && cover.Gap != kestrelv1.Coverage_LOST_HOSTS && cover.Gap != kestrelv1.Coverage_LEFT_UNKNOWN {
 			count++
 		}

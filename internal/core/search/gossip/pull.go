@@ -98,6 +98,7 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	}
 	covers = append(covers, n.absences(m, q)...)
 	covers = append(covers, n.unknownLeft(m, q)...)
+	covers = append(covers, n.unknownSites(m, q)...)
 	if request.Group.Roster != group.Shard.Roster {
 		covers = append(covers, unknown)
 	}

@@ -82,6 +82,8 @@ type site struct {
 	// Until settledAt a restarted site gives hosts that it has never listed the time to come.
 	settledAt clock.Time
 	firstRun  bool
+	// sitesUnconfirmed is as in [Node.DoubtSites].
+	sitesUnconfirmed bool
 
 	// last is the newest of so many batches, and heard counts the hosts that have reported since.
 	last      *batch
