@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from .clock import now
 from .errors import Refused, Unknown
 from .feed import batches
+from .held import told
 from .identity import Identity
 from .transport import Message, Transport
 
@@ -201,7 +202,8 @@ class Client:
             "value": b64encode(value).decode(),
             "expected_version": if_version,
         }
-        return int(self.transport.call("Ownership/Put", request)["version"])
+        with told(key, fence, len(value)):
+            return int(self.transport.call("Ownership/Put", request)["version"])
 
     def delete(self, key: str, fence: int, *, if_version: int | None = None) -> None:
         """Remove a record under a fence, and end its lease."""

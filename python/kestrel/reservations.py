@@ -121,7 +121,7 @@ def _take_ended(client: Client, sweeper: Session, key: str) -> Lease:
     while True:
         try:
             return sweeper.acquire(key, if_exists=True)
-        except Held as held:
-            if not held.owner.startswith(_SWEEPER + "@") or deadline.left() < _RIVAL_SECONDS:
+        except Held:
+            if deadline.left() < _RIVAL_SECONDS:
                 raise
         time.sleep(_RIVAL_SECONDS)

@@ -23,6 +23,8 @@ const (
 	openRecalls = 128
 	// The log names this many of the sites whose owners expire together.
 	loggedSites = 4
+	// roomPatience lets a surveyor find that its first promise of room is unused, and make another.
+	roomPatience = 10 * time.Second
 )
 
 // warden is the leader's part: it proposes expiries, deals and recalls.
@@ -33,12 +35,17 @@ type warden struct {
 	// checksDue has when the heirs of each owner that is cut off are next to be checked, and checkAt when to look for more.
 	checksDue map[lease.SessionID]time.Duration
 	checkAt   time.Duration
+	// placedAt is when no record last waited for an heir.
+	placedAt time.Duration
 }
 
 // judge proposes whatever is due, and reports whether anything was.
 func (c *Cell) judge() bool {
 	command, held := c.dueExpiries()
 	unsettled, orphans := c.state.Backlog()
+	if orphans == 0 {
+		c.placedAt = c.now
+	}
 	due := 0
 	if len(command.Expire) > 0 {
 		due = held
@@ -193,7 +200,7 @@ func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
 	})
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.tier, b.tier), b.Room-a.Room) })
 	// Orphans that outlast a deal may need an heir with more room or other key prefixes, so then all are named.
-	deal, all := &wire.Deal{}, !anyPool || c.state.Contested()
+	deal, all := &wire.Deal{Patient: c.now-c.placedAt < roomPatience}, !anyPool || c.state.Contested()
 	named, room := map[string]int{}, map[string]int{}
 	for _, heir := range candidates {
 		if all || named[heir.Pool] < heirsPerPool || room[heir.Pool] < records {

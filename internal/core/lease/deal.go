@@ -33,6 +33,8 @@ type dealer struct {
 	heirs []heir
 	// abridged says that the cell has heirs which the deal does not name.
 	abridged bool
+	// patient lets revoked records wait for room.
+	patient bool
 	// last is the heir whose run has runLeft records to go.
 	last         *session
 	run, runLeft int
@@ -50,6 +52,7 @@ func (s *State) deal(named *wire.Deal) {
 	}
 	for _, d := range dealers {
 		d.run = s.runLength(len(d.heirs))
+		d.patient = named.Patient && s.has(revokesAwaitRoom)
 	}
 	budget, records := DealRecords, s.unsettled()
 	// Where owners' keys alternate, a large burst has runs only among the orphans.
@@ -142,7 +145,7 @@ func (s *State) unsettled() []*record {
 func (d *dealer) give(lot []*record, keeper *session) bool {
 	to := d.last
 	if keeper != nil || d.runLeft <= 0 || to.room() < len(lot) || !d.mayHold(to, lot...) || revokedFrom(to, lot...) {
-		if to = d.choose(d.heirs, lot, keeper); to == nil {
+		if to = d.choose(d.heirs, lot, keeper); to == nil || d.awaitsRoom(lot, to) {
 			return false
 		}
 	}
@@ -155,6 +158,18 @@ func (d *dealer) give(lot []*record, keeper *session) bool {
 	d.arrived(lot)
 	d.runLeft -= len(lot)
 	return true
+}
+
+// awaitsRoom reports whether a lot should not yet return to the session from which it was revoked, since another
+// standby may have room in other cells. Surveyors move that room only for records that are left waiting.
+func (d *dealer) awaitsRoom(lot []*record, to *session) bool {
+	if !d.patient || !revokedFrom(to, lot...) || slices.ContainsFunc(lot, awaited) {
+		return false
+	}
+	return slices.ContainsFunc(d.attached, func(c *session) bool {
+		standsBy := c != to && !c.Draining && c.Controller.Pool == to.Controller.Pool
+		return standsBy && int(c.TotalCapacity)-c.inherited >= len(lot) && d.mayHold(c, lot...)
+	})
 }
 
 // TakeEffort implements replica.Gradual.

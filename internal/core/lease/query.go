@@ -136,6 +136,9 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 			return s.wrongCell(name)
 		}
 		answer.Position, answer.Followed, answer.Relabelled = h.Revision, h.Followed, s.saved.Fence
+		if query.SumReservations {
+			return s.sumReservations(query, answer)
+		}
 	} else {
 		for _, other := range slices.Sorted(maps.Keys(s.homes)) {
 			if s.homes[other].serving() && strings.HasPrefix(other, name) {

@@ -85,3 +85,17 @@ func TestARecordThatJoinsARevokedBundleIsRevokedWithIt(t *testing.T) {
 	c.command(&wire.Command{Recalls: c.PlanRecalls(10, anyone, anyone)})
 	require.Equal(t, 3, c.Orphans("pool"))
 }
+
+func TestARevokedRecordWaitsAWhileForRoomThatAStandbyHasElsewhere(t *testing.T) {
+	c := newCell(t)
+	c.take(2, "h/1")
+	elsewhere := standBy(4, 0)
+	elsewhere.GetAttach().TotalCapacity = 1
+	c.all(standBy(2, 10), elsewhere, revoke("h/1", true))
+	patient := deal(2)
+	patient.Patient = true
+	c.command(&wire.Command{Deal: patient})
+	require.Empty(t, c.read("h/1").Owner)
+	c.command(&wire.Command{Deal: deal(2)})
+	require.Equal(t, "c@site", c.read("h/1").Owner)
+}

@@ -165,7 +165,7 @@ func listReserved(home string, ask func(route.CellQuery) (*wire.Answer, group.ID
 	}
 	reserved, after := Reserved{}, ""
 	for range ledgerPages {
-		list := &wire.ListQuery{Prefix: reservation.HomePrefix(home), After: after}
+		list := &wire.ListQuery{Prefix: reservation.HomePrefix(home), After: after, SumReservations: true}
 		answer, err := page(&wire.Query{Kind: &wire.Query_List{List: list}})
 		if err != nil {
 			return nil, err

@@ -47,11 +47,16 @@ func HostPrefix(home, host string) string { return HomePrefix(home) + escaper.Re
 
 // Key is such as "nyc/reserved/web-7/5f3a,cores=2,gpus=1". No two reservations may have the same nonce.
 func Key(home, host string, nonce uint64, amounts Amounts) string {
-	key := fmt.Appendf(nil, "%s%x", HostPrefix(home, host), nonce)
-	for _, name := range slices.Sorted(maps.Keys(amounts)) {
-		key = fmt.Appendf(key, ",%s=%d", name, amounts[name])
+	return fmt.Sprintf("%s%x%s", HostPrefix(home, host), nonce, amounts.Suffix())
+}
+
+// Suffix is what follows the nonce in a key. A sum of over MaxAmount is written as that.
+func (a Amounts) Suffix() string {
+	var suffix []byte
+	for _, name := range slices.Sorted(maps.Keys(a)) {
+		suffix = fmt.Appendf(suffix, ",%s=%d", name, min(a[name], MaxAmount))
 	}
-	return string(key)
+	return string(suffix)
 }
 
 // Parse returns a key's [HostPrefix] and amounts. Those are nil if it is no reservation's.
