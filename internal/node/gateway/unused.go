@@ -25,7 +25,7 @@ func (s *session) sparing(unused []uint64) func(context.Context, []group.ID, fun
 		var waiting sync.WaitGroup
 		results := make([]*wire.Result, len(cells))
 		for i, cell := range cells {
-			if slices.Contains(unused, uint64(cell)) {
+			if slices.Contains(unused, s.incarnation.public(cell)) {
 				waiting.Go(func() { results[i] = s.drainUnused(patient, cell, order) })
 			} else {
 				used = append(used, cell)
