@@ -19,5 +19,6 @@ A damaged or foreign file there is ignored.
 **Measured.** On six real nodes all refused the keys 0.7 s after the copy, which is the wait for the first site's look at its files, and a site that had been down 0.1 s after its start.
 On 40 sites with a fake clock and one region dark, the other 30 had the list within a second, and all 40 after at most 45 transfers.
 
-**What is left.** A site that is cut off, or has just started, accepts the key until it reaches another. Refusing everyone until then would stop a cut-off site's search for a rare danger.
+**What is left.** A site that is cut off accepts the key until it reaches another, though one that starts [now asks first](bugs/starting-site-admits-revoked-key.md). It receives the same whether or not a key has been revoked, so it could refuse that key only by refusing all.
+Refusing everyone until then would stop a cut-off site's search for a rare danger.
 Clients still need a copy to refuse a revoked node. A list that a site cannot verify, as when it missed `cert authority add`, is fetched again each second or two, and logged once.

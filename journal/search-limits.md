@@ -15,7 +15,7 @@ The fleet receives the same in both. Either every retirement of a silent site le
 The flag would also say nothing that the operator did not know when retiring the site. So a reply now says whether its hosts are `enrolled`, and from then on no retirement forgets them.
 `TestHostsThatJoinACutOffSiteAreAwaitedAfterItsRetirementIfTheyWereToldSo` shows both sides.
 
-## A brief visit to a stand-in by a reporter that numbers no calls: it holds unless each report is synced
+## A brief visit to a stand-in by a reporter that numbers no calls: it holds
 
 A model-made review found that such hosts flag their own site for good, at 20 of 20 seeds, if they retire at a stand-in as soon as a search finds them there. Release 0.5.0 flagged at none.
 
@@ -28,7 +28,7 @@ The node saves nothing for a report that is on time, so its disk and all message
 | They come back | 0: **a wrong answer** | 20 |
 | They come back, and number their calls | 0: **a wrong answer** | 20 |
 
-Counting the last report as proof of the stay, and looking for other lists sooner, would bring back the first column. The only safe cure is to sync every such report, once a second for each reporter. Neither was built.
+Counting the last report as proof of the stay, and looking for other lists sooner, would bring back the first column. Syncing every such report [is no cure either](#a-second-review).
 Three reports at the stand-in are enough in the simulator. `internal/lab/searchsim/visit_test.go` has these runs.
 
 ## Machines that all freeze with every clock: it holds, with a gap
@@ -68,8 +68,19 @@ A site is cut off, takes a new host, and loses its disk. In another run the host
 Flagging both means an operator's word after every restart, since a disk that was put back looks like any other. Refusing the report instead would hide a cut-off site's new hosts from its own tools.
 A reporter that needs more has the reply's `enrolled`.
 
-## A site that was added beyond a split: open
+## A site that was added beyond a split: it does not hold
 
-A region's quorum can have its majority elsewhere. It adds a site while all the region's other sites are beyond a split, with a majority of the regions. A query for the whole fleet is flagged there, but one for that region is not.
-Its nodes receive what they would if the other side were dead, so they would have to flag both: every answer for a region whose quorum, or the root, has not confirmed its map in the last 5 s.
-That is possible, but it makes every search depend on the parents. It was not built. `TestASideOfASplitStillLacksASiteThatWasAddedOnTheOther` shows the gap.
+We had thought that a flag would make every search depend on the parents. One site of each region can ask for all, and no query need wait. That is [fixed](bugs/split-hides-added-site.md).
+
+## A second review
+
+A model that had written none of this tried to refute each argument. It refuted the last one. The rest is reasoning, and nothing was built for it.
+
+| Claim | Attempt | Verdict |
+|---|---|---|
+| A frozen majority gives old reports | Demand a witness in every region, or a nonce from the hosts | **No design avoids it.** Take any run that hands over a report, and freeze the caller's side after its last message has arrived. Stricter designs only shorten the time in which a freeze does harm |
+| So does a frozen side of a long split | Return no hosts without a witness | **A trade-off.** That design removes this run, at the price of all search behind a split. It cannot make the promise unconditional, by the row above. These answers are flagged, so a caller that drops them has that design |
+| So does a query that trusts near clocks | Look for further signs within the region | **No design avoids it** without leaving the region, which is what the option forbids. It is off by default |
+| A host that only a lost disk knew is missing | Refuse reports until the host is listed | **No design avoids it** if the disk was put back, since that looks like a restart. Refusing changes no answer: the host is as absent, and as unknown, as one whose first report never arrived |
+| The same, with a new disk or a retired site | Flag until an operator says that no host is missing | **A trade-off.** A node can see both events. But the operator knows no more than the fleet, so the word would be given blind after each |
+| A brief visit by a reporter that numbers no calls flags its site | Sync each of its reports | **No design avoids it.** The disk would then show two reports a second apart, but not whether a visit of under a second fell between them or after them. Only clocks that agree across the cut could tell. The flag is needless in one run and required in the other |

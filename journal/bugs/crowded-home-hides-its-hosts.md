@@ -7,4 +7,5 @@
 - **Fix:** only the first page needs a quorum. The nearest replica gives the rest, if it is of the same cell and has applied as much.
 - **Cost:** a page is asked for twice if that replica is behind.
 - **Test:** `TestReservationsNeedAQuorumOnlyUntilTheNearestReplicaHasCaughtUp`.
-- **Left open:** a site with no replica nearby still pays a round trip for each page. By arithmetic, at 250 ms it follows about 20,000 reservations, and past that its queries for room are flagged. A longer limit would pass old amounts off as fresh.
+- **Later:** a site with no replica nearby still paid a round trip for each 1,000, and at 250 ms could follow about 20,000. The cell now adds up 8,192 for each page, and sends one record for each host.
+  By arithmetic, 100,000 then take 13 round trips. A cell of 0.6.0 sends them singly, and the reader needs to know no difference. `TestACrowdedHomesReservationsAreSummedInFewPages` checks the sums.

@@ -11,7 +11,8 @@ Fixed for `Client.Put`, also under `hold` on Linux. Other clients under `hold` c
 - **Failed attempts:** 2 KiB for any write [evicted small writers](echo-evicts-small-hold.md). Before that, the first missed echo counted. At 25% loss each way, a `hold` was then in doubt 9 times in 90 s, against none before.
   Now two were 11 times in 150 s, against 7 before. No lease was lost there, or with writes of 1 MB over 1 Mbit/s.
 - **Later** the notice moved from `kestrel put` into `Client.Put`, so that a Go program's own client gives it. `hold-cannot-see-own-client` went from over 30 s to 9.9 s.
-- **Left:** `hold` does not see writes over HTTP (`cases/failover/hold-cannot-see-http-writes`), or any on macOS.
+  Python's `Client.put` gives it too: `hold-cannot-see-http-writes` went from over 30 s to 10.3 s.
+- **Left:** `hold` does not see writes over bare HTTP (`cases/failover/hold-cannot-see-bare-http-writes`), or any on macOS.
   By reading, if only the path to one node drops large packets, `hold` moves to another and keeps the record, while a `put` that lists only the first goes on failing.
   Puts just under the path's limit, of which some passed, took 20 and 26 s to fail over in one run. By reading, a `hold` does not hear of puts under another `hold` inside it.
 - **Not tried:** an echo every few seconds. It would cost every holder traffic, and kill a program that writes little or nothing, as [the check of heirs](checked-heir-loses-own-leases.md) does.

@@ -4,6 +4,6 @@
 - **Showed:** a revoked record came straight back to its session: as an heir, as the keeper of the rest of its bundle, or because a request for it had been withdrawn. A forced revoke of one record ended the failback of its whole bundle.
 - **Cause:** nothing recorded from whom a record was taken. The [first fix](revoked-record-returns.md) closed only failback, and for the whole bundle even when only one record left.
 - **Fix:** a revoke marks exactly the records that leave, and any that join them, until their next lease. It ends the owner's failback and its place as their successor, and a deal chooses that session last.
-- **Left:** the old session inherits at once if no other standby has room in that cell, even if one could bring room from another cell. The record keeps its label, so a bundle that is revoked record by record gathers at one heir.
+- **Left:** the old session inherits if no other standby [can find room](revoked-bundle-misses-room-elsewhere.md). The record keeps its label, so a bundle that is revoked record by record gathers at one heir.
 - **Cost:** eight bytes a record.
 - **Test:** `revoke_test.go` in `internal/core/lease`, and the cases.
