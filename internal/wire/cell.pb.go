@@ -5608,12 +5608,14 @@ func (x *SavedRecord) GetRelabelling() *Relabelling {
 
 // Before is what a grant overwrote of a record.
 type Before struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
-	Origin        string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
-	Bundle        string                 `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	Acquired      uint64                 `protobuf:"fixed64,4,opt,name=acquired,proto3" json:"acquired,omitempty"`
-	LastOwner     uint64                 `protobuf:"fixed64,5,opt,name=last_owner,json=lastOwner,proto3" json:"last_owner,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Pool      string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Origin    string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Bundle    string                 `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Acquired  uint64                 `protobuf:"fixed64,4,opt,name=acquired,proto3" json:"acquired,omitempty"`
+	LastOwner uint64                 `protobuf:"fixed64,5,opt,name=last_owner,json=lastOwner,proto3" json:"last_owner,omitempty"`
+	// For an unheard grant: the session from which an operator had revoked the record.
+	TakenFrom     uint64 `protobuf:"fixed64,150,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5679,6 +5681,13 @@ func (x *Before) GetAcquired() uint64 {
 func (x *Before) GetLastOwner() uint64 {
 	if x != nil {
 		return x.LastOwner
+	}
+	return 0
+}
+
+func (x *Before) GetTakenFrom() uint64 {
+	if x != nil {
+		return x.TakenFrom
 	}
 	return 0
 }
@@ -7423,14 +7432,16 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheard\x12<\n" +
 	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabellingB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
-	"\f_former_pool\"\x87\x01\n" +
+	"\f_former_pool\"\xa7\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xdd\x06\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\x12\x1e\n" +
+	"\n" +
+	"taken_from\x18\x96\x01 \x01(\x06R\ttakenFrom\"\xdd\x06\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
