@@ -4,7 +4,9 @@
 - **Showed:** the median election took 11.6 s, and 197 grants of 200 took over 15 s.
 - **Cause:** a starved leader takes silent followers to be there for 5.1 s. When it at last said that it had no majority, its starved followers gave it 5.1 s more, as they would a leader that had stalled.
 - **Fix:** a leader that says that it hears neither a majority nor the follower gets no patience.
-- **Result:** the median election takes 7.2 s, and the slowest 13.1 s. 28 grants of 200 were still late, by up to 5.6 s.
+- **Two more causes** left elections of up to 13.1 s. A candidate stopped asking for votes when its attempt ran out, so each blip could cost a term. It now asks at every tick for as long as it is one.
+  And two voters that stood at once said yes to each other's pre-votes. The better one no longer does.
+- **Result:** the median election takes 7.2 s, and the slowest 10.7 s. 12 grants of 200 were still late, by up to 2.8 s.
 - **Left:** the leader's own 5.1 s. Followers could cut that short, but a leader that is seconds behind with its reading looks the same to them, and we could not try that on an overloaded fleet. The audit's own run was not traced, so it may have had another cause.
 - **Cost:** none was measured.
-- **Test:** `TestAStarvedLeaderThatTurnsDeafIsWaitedForOnlyOnce`.
+- **Tests:** `TestAStarvedLeaderThatTurnsDeafIsWaitedForOnlyOnce`, `TestACandidateOutlastsABlipInItsTerm`, and the 13 s in `TestBlipsStillPutOffTheSuccessorOfADeafStarvedLeader`.

@@ -25,7 +25,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote:
-		if !r.mayVote() || r.heedsLeader() || r.doesWithout(from) {
+		if !r.mayVote() || r.heedsLeader() || r.doesWithout(from) || r.standsBefore(sender) {
 			return
 		}
 	case raftpb.MsgVote:

@@ -331,3 +331,18 @@ func TestOnSlowDisksTheFirstCandidateWinsAtEveryMoment(t *testing.T) {
 		})
 	}
 }
+
+func TestACandidateOutlastsABlipInItsTerm(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.loseRegion()
+		term := s.byName["B1"].members[0].core.Term()
+		s.runFor(900 * time.Millisecond)
+		heal := s.network.cut(s.region(1), s.region(2))
+		s.runFor(2 * time.Second)
+		require.Equal(t, term+1, s.byName["B1"].members[0].core.Term())
+		require.Equal(t, term, s.byName["C1"].members[0].core.Term())
+		heal()
+		s.await(time.Second, "a leader", func() bool { return s.byName["B1"].members[0].core.Leading() })
+		require.Equal(t, term+1, s.byName["B1"].members[0].core.Term())
+	})
+}

@@ -64,7 +64,7 @@ func TestBlipsStillPutOffTheSuccessorOfADeafStarvedLeader(t *testing.T) {
 		blip()
 		s.runFor(s.between(5*time.Second, 8*time.Second))
 		s.network.cut(s.except(s.region(0)...), s.region(0))
-		return s.await(20*time.Second, "a leader elsewhere", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
+		return s.await(13*time.Second, "a leader elsewhere", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
 	})
 	require.Greater(t, slowest, leaderWithin, "the known issue is gone")
 }
