@@ -107,7 +107,11 @@ type Touched struct {
 	// The node adds for how long each session's operations have waited there with none done, since a touch can overtake them.
 	UnwrittenMs []uint32 `protobuf:"varint,5,rep,packed,name=unwritten_ms,json=unwrittenMs,proto3" json:"unwritten_ms,omitempty"`
 	// As in SavedSession. Cells of 0.6.0 give none.
-	Openings      []uint64 `protobuf:"varint,6,rep,packed,name=openings,proto3" json:"openings,omitempty"`
+	Openings []uint64 `protobuf:"varint,6,rep,packed,name=openings,proto3" json:"openings,omitempty"`
+	// By the clock of the replica that answers: what is left of each session's permits, and for how long the cell has been
+	// down since its touch was due. Cells of 0.6.0 give neither.
+	LeftMs        []uint32 `protobuf:"varint,7,rep,packed,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	DownMs        []uint32 `protobuf:"varint,8,rep,packed,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +184,20 @@ func (x *Touched) GetUnwrittenMs() []uint32 {
 func (x *Touched) GetOpenings() []uint64 {
 	if x != nil {
 		return x.Openings
+	}
+	return nil
+}
+
+func (x *Touched) GetLeftMs() []uint32 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return nil
+}
+
+func (x *Touched) GetDownMs() []uint32 {
+	if x != nil {
+		return x.DownMs
 	}
 	return nil
 }
@@ -796,6 +814,10 @@ type Touch_Session struct {
 	AfterMs uint32 `protobuf:"varint,5,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
 	// The node's links drop large packets.
 	Narrow bool `protobuf:"varint,6,opt,name=narrow,proto3" json:"narrow,omitempty"`
+	// Answers of the session's sponsors are missing at the node.
+	Lossy bool `protobuf:"varint,8,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	// The node is short of processor time, which may be why.
+	Starved bool `protobuf:"varint,9,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The session's TTL at this node, which need not be the one that it attached with. It changes no state.
 	TtlMs         uint32 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -874,6 +896,20 @@ func (x *Touch_Session) GetNarrow() bool {
 	return false
 }
 
+func (x *Touch_Session) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
+}
+
+func (x *Touch_Session) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
 func (x *Touch_Session) GetTtlMs() uint32 {
 	if x != nil {
 		return x.TtlMs
@@ -885,27 +921,31 @@ var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\xc9\x02\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\xf9\x02\n" +
 	"\x05Touch\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
-	"\bsponsors\x18\x04 \x03(\tR\bsponsors\x1a\xba\x01\n" +
+	"\bsponsors\x18\x04 \x03(\tR\bsponsors\x1a\xea\x01\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +
 	"\bsupports\x18\x03 \x03(\x06R\bsupports\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x19\n" +
 	"\bafter_ms\x18\x05 \x01(\rR\aafterMs\x12\x16\n" +
-	"\x06narrow\x18\x06 \x01(\bR\x06narrow\x12\x15\n" +
-	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\"\xb4\x01\n" +
+	"\x06narrow\x18\x06 \x01(\bR\x06narrow\x12\x14\n" +
+	"\x05lossy\x18\b \x01(\bR\x05lossy\x12\x18\n" +
+	"\astarved\x18\t \x01(\bR\astarved\x12\x15\n" +
+	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\"\xe6\x01\n" +
 	"\aTouched\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vattachments\x18\x02 \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\x03 \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\x04 \x03(\x04R\bbarriers\x12!\n" +
 	"\funwritten_ms\x18\x05 \x03(\rR\vunwrittenMs\x12\x1a\n" +
-	"\bopenings\x18\x06 \x03(\x04R\bopenings\"\xd3\x03\n" +
+	"\bopenings\x18\x06 \x03(\x04R\bopenings\x12\x17\n" +
+	"\aleft_ms\x18\a \x03(\rR\x06leftMs\x12\x17\n" +
+	"\adown_ms\x18\b \x03(\rR\x06downMs\"\xd3\x03\n" +
 	"\x0eSponsorMessage\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +

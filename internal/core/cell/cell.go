@@ -35,6 +35,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 	c.state.Cell = uint64(config.Group)
 	c.state.RegionOf = func(site string) string { return config.Geography.RegionOf(site) }
 	c.state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
+	c.register.Dark = c.wentDark
 	c.state.Unheard = c.register.Unheard
 	member, err := replica.New(config, c.state, now)
 	if err != nil {
@@ -54,10 +55,7 @@ func (c *Cell) SetTime(now time.Duration) {
 	c.now = now
 	c.Replica.SetTime(now)
 	c.pauseFeeds()
-	// A cell whose machines are swamped may commit, and yet leave touches unread for longer than a permit lasts.
-	swamped := c.Swamped() && (c.Leading() || c.LeaderStarved()) && c.register.DelaysTouches()
-	c.register.Excused = c.servesTouches() && swamped
-	c.register.SetTime(now, c.hearsMajority(), c.servesTouches() && !swamped)
+	c.register.SetTime(now, c.hearsMajority(), c.servesTouches())
 }
 
 // Receive takes a message from an authenticated site.

@@ -26,6 +26,8 @@ const (
 	// A voter that has heard no majority for this long is cut off. That is less than an outage which costs supports,
 	// and more than followers that were at rest take to hear each other when their leader has gone.
 	isolatedAfter = 1200 * time.Millisecond
+	// A voter that has been silent this long is missed. No election ends sooner.
+	voterMissedAfter = 600 * time.Millisecond
 	// A voter that has been silent this long is taken to have gone with its region's controllers.
 	voterGoneAfter = time.Second
 )

@@ -10,7 +10,8 @@ type Timer interface {
 	Loaded(index uint64, sessions func(visit func(Session) bool), parked []SessionID)
 	// Attached is for a session that has attached itself. It may believe in the answer for a TTL.
 	Attached(Session)
-	Touched(Session, *wire.Touch, *wire.Touch_Session)
+	// Touched returns the times that [wire.Touched] describes.
+	Touched(Session, *wire.Touch, *wire.Touch_Session) (leftMs, downMs uint32)
 	// Arrived is for a session that a home has brought leases, or has attached. Nothing is known yet of its permits.
 	Arrived(session Session, home string, index uint64, attached bool)
 	// Brought says what is left of those. It may be said again later, or of a home that brought the session nothing.
@@ -25,8 +26,11 @@ type untimed struct{}
 
 func (untimed) Loaded(uint64, func(func(Session) bool), []SessionID) {}
 func (untimed) Attached(Session)                                     {}
-func (untimed) Touched(Session, *wire.Touch, *wire.Touch_Session)    {}
 func (untimed) Arrived(Session, string, uint64, bool)                {}
 func (untimed) Brought(SessionID, Arrival)                           {}
 func (untimed) Revoked(Session)                                      {}
 func (untimed) Pack(Session, bool) Permits                           { return Permits{} }
+
+func (untimed) Touched(Session, *wire.Touch, *wire.Touch_Session) (leftMs, downMs uint32) {
+	return 0, 0
+}

@@ -8,6 +8,8 @@ func (s *State) touch(touch *wire.Touch) *wire.Result {
 	count := len(touch.Sessions)
 	answer := &wire.Touched{Index: s.index, Attachments: make([]uint64, count), Newest: make([]uint64, count), Barriers: make([]uint64, count)}
 	answer.Openings = make([]uint64, count)
+	answer.LeftMs = make([]uint32, count)
+	answer.DownMs = make([]uint32, count)
 	for i, touched := range touch.Sessions {
 		c := s.sessions[SessionID(touched.Session)]
 		if c == nil {
@@ -25,7 +27,7 @@ func (s *State) touch(touch *wire.Touch) *wire.Result {
 		answer.Openings[i] = c.Openings
 		described := s.describeSession(c)
 		described.Touched = s.index
-		s.timer.Touched(described, touch, touched)
+		answer.LeftMs[i], answer.DownMs[i] = s.timer.Touched(described, touch, touched)
 	}
 	return &wire.Result{Touched: answer}
 }

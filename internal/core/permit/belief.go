@@ -25,6 +25,11 @@ func (e *entry) beliefEnds(without []uint64) (ends time.Duration, withdrawn bool
 	return ends, lostAt != Never && (e.newest().names != nil || e.newest().ends <= lostAt)
 }
 
+// permitsEnd is when they would all run out, if no sponsor withdrew.
+func (e *entry) permitsEnd() time.Duration {
+	return e.lastEnd(func(permit saved) time.Duration { return permit.ends })
+}
+
 // lastEnd is that of all the permits which the replica has seen, has been brought, or may have missed.
 func (e *entry) lastEnd(endOf func(saved) time.Duration) time.Duration {
 	ends := e.assumedUntil

@@ -26,6 +26,8 @@ type link struct {
 	sentAt, answeredAt time.Duration
 	// On a lossy way it asks for no time beyond workBy, which only a sign of work puts off.
 	workBy time.Duration
+	// Until sparedUntil it may make up for an outage of the cell.
+	sparedUntil time.Duration
 	// overtook says that its last touch passed a write that has been waiting since before a loss.
 	overtook bool
 	// arrivedAt is when the session came from another node, or Never. It has been confirmed without a break since believedSince.
@@ -136,7 +138,7 @@ func (l *link) lossy() bool { return l.panel != nil && (l.panel.lossy || l.overt
 func (l *link) earned() time.Duration {
 	s := l.session
 	if s.guest {
-		return min(l.provenAt+max(trialTime, s.ttl+touchGap), s.broughtBy)
+		return min(l.provenAt+max(trialTime, s.ttl+touchGap), l.visitEnds())
 	}
 	return l.provenAt + lengthFor(s.ttl)
 }
@@ -154,7 +156,7 @@ func (l *link) shown(now time.Duration) time.Duration {
 	case l.answeredAt != Never:
 		return l.answeredAt + intervalFor(ttl) + lengthFor(ttl)
 	case l.arrivedAt != Never:
-		return l.arrivedAt + trialTime
+		return min(l.arrivedAt+trialTime, l.workBy)
 	case l.attachment == 0:
 		return min(l.cell.askedAt, now) + trialTime
 	}
@@ -284,26 +286,32 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 // If its writes have waited only since 4 s, however slow the touch was, it may ask for up to 14 s.
 //
 // One that has too little left to believe can show no work. A prompt answer will do for that once the way mends.
-func (l *link) answered(now time.Duration, asked *held, unwritten time.Duration, index uint64) {
+func (l *link) answered(now time.Duration, asked *held, said times) {
 	s := l.session
 	isNew := l.answeredAt == Never && l.arrivedAt == Never
 	worked := l.believes(now) && l.believedSince+period < asked.since
+	if l.answeredAt == Never && l.arrivedAt != Never && s.broughtBy == Never {
+		l.workBy = min(l.workBy, asked.sentAt+said.left)
+	}
+	if said.outlives(asked, s.broughtBy) {
+		l.sparedUntil = now + permitTime - touchEvery
+	}
 	switch {
 	case s.guest:
-		l.workBy = min(asked.since+trialTime, s.broughtBy)
+		l.workBy = min(asked.since+trialTime, l.visitEnds())
 	case worked && l.lossy():
-		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl), now-unwritten+permitTime)
+		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl), now-said.unwritten+permitTime)
 	case !l.lossy() || l.panel.mends(now) && now-asked.since < touchGap:
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
-	case isNew || l.outlives(asked.sentAt):
+	case isNew || said.outlives(asked, l.workBy):
 		l.workBy = max(l.workBy, now+permitTime-touchEvery)
 	}
 	l.answeredAt = now
-	l.anchors.add(anchor{index, asked.sentAt, now - asked.sentAt, asked.start})
+	l.anchors.add(anchor{said.index, asked.sentAt, now - asked.sentAt, asked.start})
 }
 
-// outlives reports whether the cell would have ended the session by some time, unless it was down itself.
-func (l *link) outlives(at time.Duration) bool { return at > l.workBy+2*touchGap }
+// visitEnds is how long a guest has to work: what its own node has left it, unless the cell has been down meanwhile.
+func (l *link) visitEnds() time.Duration { return max(l.session.broughtBy, l.sparedUntil) }
 
 // believes allows for what the controller takes off its deadline, and as much again.
 func (l *link) believes(now time.Duration) bool {

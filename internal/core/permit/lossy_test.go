@@ -150,13 +150,12 @@ func TestOneOwnerInAThousandStillGoesLateInTheWorstWeather(t *testing.T) {
 	}
 }
 
-// A known issue. Clients of 0.5.0 and Python's HTTP client are forgetful, so each of their moves earns a trial.
-func TestAClientThatPassesNoTimeOnStillGoesLateOnALossyWay(t *testing.T) {
-	const seed = 90
-	longest, _ := endure(t, seed, weather{loss: 0.6})
-	require.Less(t, longest, 15*time.Second)
-	longest, _ = endure(t, seed, weather{loss: 0.6, forgetful: true})
-	require.Greater(t, longest, 15*time.Second, "the known issue is gone, unless another seed finds it again")
+// Clients of 0.5.0 and Python's HTTP client are forgetful.
+func TestAClientThatPassesNoTimeOnWritesOrGoes(t *testing.T) {
+	for _, w := range weathers {
+		w.forgetful = true
+		require.Less(t, worstOf(t, w), 15*time.Second)
+	}
 }
 
 func TestALongTTLThatMovesOnALossyWayWorksOnTheBeliefThatItBrings(t *testing.T) {

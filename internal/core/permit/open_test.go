@@ -29,3 +29,8 @@ func TestTwoSilencesStillAddUpIfTheRetractionIsLost(t *testing.T) {
 	}
 	require.True(t, s.ended, "the known issue is gone")
 }
+
+// That is right for one whose touches only wait, and nothing tells the two apart.
+func TestASwampedCellStillWaitsForAnOwnerThatNobodyMisses(t *testing.T) {
+	require.Equal(t, lastTouch+touchEvery+longestExcuse, strainedCell{swamped: true, late: 8}.endsFirstAt(t))
+}

@@ -36,7 +36,7 @@ func (r *Register) Dates(applied uint64) (answers []*wire.Dates) {
 	}
 	dates := make([]date, 0, len(r.entries))
 	for id, e := range r.entries {
-		d := date{id: id, ends: max(e.lastEnd(func(permit saved) time.Duration { return permit.ends }), r.formerBeliefEnds(id))}
+		d := date{id: id, ends: max(e.permitsEnd(), r.formerBeliefEnds(id))}
 		if r.serving {
 			d.served = min(r.servedSinceDue(e), settleTime)
 		}

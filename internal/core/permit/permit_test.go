@@ -124,32 +124,6 @@ func TestAHomeBringsItsSupports(t *testing.T) {
 	require.Equal(t, withDrift(3*time.Second), ends, "another node's permit needs no supports")
 }
 
-func TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate(t *testing.T) {
-	endsAt := func(starved bool, late int) time.Duration {
-		r, sessions := NewRegister(0), make([]lease.Session, 10)
-		r.Starved = starved
-		for i := range sessions {
-			sessions[i] = lease.Session{ID: lease.SessionID(i + 1), TTL: limits.DefaultTTL, Attachment: 1}
-		}
-		r.Copy(slices.Values(sessions))
-		for now := time.Duration(0); ; now += period {
-			r.SetTime(now, true, true)
-			for i, session := range sessions {
-				if now == 0 || i >= late && now%touchEvery == 0 {
-					r.Touch(session, &wire.Touch{Holder: 1, Number: uint64(now)}, &wire.Touch_Session{LastsMs: 10_000}, now)
-				}
-			}
-			if verdicts, _ := r.Judge(0); len(verdicts) > 0 {
-				return now
-			}
-		}
-	}
-	require.Less(t, endsAt(false, 8), 11*time.Second)
-	require.Less(t, endsAt(true, 5), 11*time.Second)
-	require.Greater(t, endsAt(true, 8), 18*time.Second)
-	require.Greater(t, endsAt(false, 10), time.Minute, "or any cell, if all are")
-}
-
 type roster []string
 
 func (r roster) Voters(group.ID) ([]string, uint64) { return r, 1 }

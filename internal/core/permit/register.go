@@ -15,9 +15,11 @@ const mostPermits, mostNotices = 8, 16
 
 // Register is one replica's account of its cell's permits.
 type Register struct {
-	// Starved says that the cell is short of processor time. It is behind if most of its sessions are late as well.
-	Starved, behind bool
-	entries         map[lease.SessionID]*entry
+	// Starved says that the cell is short of processor time, and Swamped that its machine is full as well.
+	Starved, Swamped bool
+	// Dark, if set, reports whether the voters at a session's site, or else in its region, have fallen silent.
+	Dark    func(lease.SessionID) bool
+	entries map[lease.SessionID]*entry
 	// order has them in the order of their IDs, as of the last Copy.
 	order []*entry
 	// departed has what may still be believed of attachments that have ended. A frozen home's leases outlast theirs.
@@ -27,9 +29,10 @@ type Register struct {
 	now         time.Duration
 	// outOfTouchAt is when the replica last heard no majority.
 	outOfTouchAt time.Duration
-	// lateTouchAt is when a touch last came late. mostAreLate is as of the last judging.
+	// lateTouchAt is when a touch last came late.
 	lateTouchAt time.Duration
-	mostAreLate bool
+	// Of the sessions that seem sound, so many were late and timely at the last judging.
+	late, timely int
 	// lateAfter is how long a touch may be overdue. A replica sees none until it is applied, which takes slow disks longer.
 	lateAfter time.Duration
 	// saves has, oldest first, when the recent entries with touches were logged.
@@ -37,13 +40,9 @@ type Register struct {
 	// served adds up the time for which the cell has been serving.
 	served  time.Duration
 	service service
-	// servedAt is when it last did.
-	servedAt time.Duration
-	serving  bool
-	// Excused says that the cell commits, and is not serving only because it is swamped. That has been so
-	// for excusedFor in all while most of its sessions were in time.
-	Excused    bool
-	excusedFor time.Duration
+	// servedAt is when it last did. It last began to at resumedAt, and after a start or a long outage at returnedAt.
+	servedAt, resumedAt, returnedAt time.Duration
+	serving                         bool
 }
 
 type entry struct {
@@ -68,6 +67,8 @@ type entry struct {
 	heardAt, servedWhenHeard time.Duration
 	// touchedAt is when the last good touch was logged. The last that asked for any time was answered at answeredAt.
 	touchedAt, answeredAt time.Duration
+	// The last touch of any kind had left by aliveAt, and was applied at seenAt. Until lossyUntil, lost packets explain any lateness.
+	aliveAt, seenAt, lossyUntil time.Duration
 	// provenUntil is when the session's touches stop showing that it could act on a grant.
 	provenUntil     time.Duration
 	narrow, dropped bool
@@ -89,8 +90,8 @@ type notice struct {
 	// Another withdrawal that names the same round may show that belief ends sooner.
 	round      uint64
 	beliefEnds time.Duration
-	// served is how long the cell had served by then, and servedAt when it last had. It had been excused for excusedFor.
-	served, servedAt, excusedFor time.Duration
+	// served is how long the cell had served by then, and servedAt when it last had.
+	served, servedAt time.Duration
 }
 
 // Verdict says that a session may be ended.
@@ -122,7 +123,7 @@ const (
 func NewRegister(now time.Duration) *Register {
 	return &Register{
 		entries: map[lease.SessionID]*entry{}, departed: map[lease.SessionID]*departure{}, unsureUntil: longAgo,
-		now: now, servedAt: now, outOfTouchAt: longAgo, lateTouchAt: longAgo, lateAfter: 2 * touchGap,
+		now: now, servedAt: now, resumedAt: longAgo, outOfTouchAt: longAgo, lateTouchAt: longAgo, lateAfter: 2 * touchGap,
 	}
 }
 
@@ -132,9 +133,6 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	assert(now >= r.now, "time does not go back")
 	// A longer step was a pause, in which touches may have come that are still unread. Half of it counts, up to touchGap.
 	step := max(min(now-r.now, period+gather), min((now-r.now)/2, touchGap))
-	if r.behind {
-		step /= behindShare
-	}
 	if now/touchGap != r.now/touchGap {
 		r.dropDepartures()
 	}
@@ -145,15 +143,18 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 	if serving && r.serving {
 		r.served += step
 	}
-	if r.Excused && !r.mostAreLate {
-		r.excusedFor += step
-	}
 	// An outage is noticed up to 2 s late, so after a long one no earlier service counts.
 	if serving && !r.serving && now-r.servedAt >= settleTime {
 		r.service.restart()
 		for _, e := range r.order {
 			e.servedWhenDue = Never
 		}
+	}
+	if serving && !r.serving {
+		if r.resumedAt == longAgo || now-r.servedAt >= settleTime {
+			r.returnedAt = now
+		}
+		r.resumedAt = now
 	}
 	if serving {
 		r.servedAt = now
@@ -189,9 +190,11 @@ func (e *entry) expect(dueAt time.Duration) {
 }
 
 // Touch takes one session's part of a touch as it is applied. The replica has had the entry since loggedAt.
-func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.Touch_Session, loggedAt time.Duration) {
+// It returns the times that [wire.Touched] describes.
+func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.Touch_Session, loggedAt time.Duration) (leftMs, downMs uint32) {
 	assert(loggedAt <= r.now, "an entry is logged before it is applied")
 	e := r.entry(session)
+	down := r.downSinceDue(e)
 	e.through = max(e.through, session.Touched)
 	sentBy := e.byNumber(touch, r.byAnchor(session.Touched, part, loggedAt))
 	permit := saved{ends: sentBy + withDrift(milliseconds(part.LastsMs)), holder: touch.Holder, number: touch.Number}
@@ -207,7 +210,14 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 		e.answeredAt = r.now
 		e.byHomes = false
 	}
-	if loggedAt-max(e.touchedAt, e.attachedAt) > touchEvery+r.lateAfter {
+	e.seenAt = r.now
+	e.aliveAt = max(e.aliveAt, sentBy)
+	if part.Starved {
+		e.lossyUntil = longAgo
+	} else if part.Lossy {
+		e.lossyUntil = r.now + limits.RequestTimeout
+	}
+	if loggedAt-max(e.touchedAt, e.attachedAt) > touchEvery+r.lateAfter && r.now >= e.lossyUntil {
 		r.lateTouchAt = r.now
 	}
 	if e.heardAt == longAgo && loggedAt > e.dueAt {
@@ -224,6 +234,7 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 		e.servedWhenHeard = r.served
 		e.provenUntil = r.now + max(lasts-trialTime, touchEvery+period)
 	}
+	return uint32(max(e.permitsEnd()-r.now, 0).Milliseconds()), uint32(min(down, time.Hour).Milliseconds())
 }
 
 // replace lets a permit with supports stand for the earlier ones of its node, which has confirmed nothing without
@@ -277,7 +288,7 @@ func (r *Register) Hear(withdrawal *wire.Withdrawal) {
 			continue
 		}
 		until := r.now + time.Duration(withdrawal.LeftUs[i])*time.Microsecond
-		news := notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt, excusedFor: r.excusedFor}
+		news := notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt}
 		news.beliefEnds = until
 		if news.withdrawn && len(withdrawal.Rounds) == count {
 			news.round = withdrawal.Rounds[i]
@@ -363,7 +374,7 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds(nil)
 		if at := e.judgeAt(verdict.BeliefEnds, early); r.now < at {
 			next = min(next, at)
-		} else if r.hadItsChance(e, verdict.Withdrawn, commitTime) || r.beyondExcuse(e) {
+		} else if r.mayBlame(e, verdict.Withdrawn, commitTime) {
 			verdict.SaidToEnd = verdict.BeliefEnds
 			if verdict.Withdrawn {
 				verdict.SaidToEnd = max(verdict.BeliefEnds, e.lostAt(e.newestNamed()))
@@ -382,71 +393,6 @@ func (e *entry) judgeAt(beliefEnds, early time.Duration) time.Duration {
 
 // Len counts the sessions.
 func (r *Register) Len() int { return len(r.order) }
-
-// DelaysTouches reports whether a touch that is missing may only be waiting: most are missing, or in the last 10 s one has
-// come over 2 s late. A cell that saves all the others in time has no such excuse, however short of time its machines are.
-func (r *Register) DelaysTouches() bool { return r.mostAreLate || r.now-r.lateTouchAt < permitTime }
-
-// judgeSelf counts the late sessions that their sponsors do not miss. If they are many, the fault is likely the cell's.
-// If none is in time there is no heir either, and service counts anew, for about a minute.
-func (r *Register) judgeSelf() {
-	late, timely, allLate := 0, 0, true
-	for _, e := range r.order {
-		isLate := r.now > e.dueAt+r.lateAfter
-		allLate = allLate && isLate
-		switch {
-		case e.missedSince(r.now) != Never:
-		case isLate:
-			late++
-		default:
-			timely++
-		}
-	}
-	r.mostAreLate = late > timely
-	r.behind = r.Starved && late > max(timely, fewLate)
-	if !allLate || late <= fewLate {
-		return
-	}
-	r.service.restart()
-	for _, e := range r.order {
-		if r.now-e.dueAt < 6*permitTime {
-			e.servedWhenDue = Never
-		}
-	}
-}
-
-// hadItsChance reports whether the cell has served for long enough to blame the session for its silence. A node that
-// hears the cell may always act on the last answer: after an outage, its stale touch comes first and a good one next.
-func (r *Register) hadItsChance(e *entry, withdrawn bool, commitTime time.Duration) bool {
-	sinceAnswer := r.served - e.servedWhenHeard
-	if !withdrawn {
-		served := r.served - e.servedWhenDue
-		return served >= settleTime && (sinceAnswer >= 2*touchGap || r.now-e.dueAt-served < touchEvery)
-	}
-	// An election takes less than touchEvery and a slow commit. A cell that has been down for 5 s around the withdrawal was likely
-	// cut off itself, and waits for 2 s. A trial is under way by then, so no more is needed than any node takes to find a leader.
-	lostAt := e.lostAt(e.newestNamed())
-	last := e.notices[slices.IndexFunc(e.notices, func(n notice) bool { return n.until == lostAt })]
-	served := r.served - last.served
-	down := r.now - last.servedAt - served
-	return (sinceAnswer >= touchGap || max(e.heardAt, e.touchedAt) <= lostAt) && served >= min(down-touchEvery-commitTime, touchEvery)
-}
-
-// beyondExcuse reports whether a swamped cell need wait for a session no longer. Its sponsors have withdrawn, and the cell
-// has since saved most others' touches for 3 s. One that is touched after those has only lost its sponsors.
-func (r *Register) beyondExcuse(e *entry) bool {
-	lostAt := e.lostAt(e.newestNamed())
-	if lostAt == Never || max(e.heardAt, e.touchedAt) > lostAt+touchEvery {
-		return false
-	}
-	withdrawnAt := e.second(e.newestNamed(), func(n notice) time.Duration {
-		if !n.withdrawn || n.excusedFor == r.excusedFor {
-			return Never
-		}
-		return n.served + n.excusedFor
-	})
-	return withdrawnAt <= r.served+r.excusedFor-touchEvery
-}
 
 // Standing is Missing for a session that is not attached.
 func (r *Register) Standing(session lease.SessionID) Standing {

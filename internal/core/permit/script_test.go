@@ -113,6 +113,7 @@ type stage struct {
 	index                   uint64
 	standing                Standing
 	ended, namesNoSupport   bool
+	sparesAll               bool
 }
 
 type stagedSponsor struct {
@@ -272,7 +273,7 @@ func (s *stage) judge() {
 		s.tell("the session %s", map[bool]string{true: "may inherit again", false: "may not inherit"}[standing == Fit])
 	}
 	verdicts, _ := s.register.Judge(0)
-	if len(verdicts) == 0 || s.cellState != "serves" {
+	if len(verdicts) == 0 || s.sparesAll || s.cellState != "serves" {
 		return
 	}
 	s.ended = true
@@ -383,7 +384,8 @@ func (s *stage) save(whole *wire.Touch) *wire.Touched {
 		s.tell("the cell hears that the link is %s", map[bool]string{true: "narrow", false: "wide"}[touch.Narrow])
 	}
 	s.session.Touched = s.index
-	s.register.Touch(s.session, whole, touch, s.now)
+	left, down := s.register.Touch(s.session, whole, touch, s.now)
+	answer.LeftMs, answer.DownMs = []uint32{left}, []uint32{down}
 	answer.Attachments[0] = s.session.Attachment
 	return answer
 }

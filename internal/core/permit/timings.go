@@ -28,6 +28,8 @@ const (
 	trialTime = 4 * time.Second
 	// A permit runs out only after its cell has served for settleTime while the next touch was due.
 	settleTime = 4 * time.Second
+	// A cell that blames itself for late touches does so for longestExcuse.
+	longestExcuse = time.Minute
 	// A touch is dated by the quickest of this long before it. Under heavy loss that is one from before the loss.
 	anchorLasts = lossCounts
 
@@ -57,8 +59,8 @@ const (
 	repeats, reminders = 3, 5
 	// A replica adds one part in driftShare to a permit, for clocks whose rates differ.
 	driftShare = 32
-	// A cell that is behind has more than fewLate late sessions. One part in behindShare of its time counts as served.
-	fewLate, behindShare = 3, 8
+	// Up to fewLate late sessions say nothing of their cell.
+	fewLate = 3
 	// Each renewal counts for shareStep in a lane's share of answers. A panel fails below halfShare, until it is back at
 	// soundShare.
 	shareStep             = 1.0 / 8

@@ -113,6 +113,8 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	}
 	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow() || l.session.narrow}
 	l.toldNarrow = asked.Narrow
+	asked.Lossy = l.panel != nil && (l.panel.failing || l.panel.lossy)
+	asked.Starved = now < h.starvedUntil
 	asked.TtlMs = uint32(l.session.ttl.Milliseconds())
 	l.date(wish, asked)
 	if wish.panel != nil {
@@ -157,19 +159,40 @@ func (h *Holder) Touched(now time.Duration, id group.ID, number uint64, answer *
 	}
 }
 
+// times is what an answer says of one session's: see [wire.Touched].
+type times struct {
+	index                 uint64
+	unwritten, left, down time.Duration
+}
+
+// outlives reports whether the session is still attached well after its time was up, and an outage of the cell is why.
+func (t times) outlives(asked *held, workBy time.Duration) bool {
+	return t.down >= 2*touchGap && asked.sentAt-2*touchGap > workBy
+}
+
+// timesOf takes the longest for those that the cell does not give.
+func timesOf(answer *wire.Touched, i int) times {
+	said := times{index: answer.Index, left: Longest, down: Longest}
+	if i < len(answer.UnwrittenMs) {
+		said.unwritten = milliseconds(answer.UnwrittenMs[i])
+	}
+	if i < min(len(answer.LeftMs), len(answer.DownMs)) {
+		said.left = milliseconds(answer.LeftMs[i])
+		said.down = milliseconds(answer.DownMs[i])
+	}
+	return said
+}
+
 // grant takes one session's part of an answer.
 func (h *Holder) grant(now time.Duration, r request, answer *wire.Touched, i int) {
 	l := r.link
 	if answer.Attachments[i] != l.attachment {
 		l.reattach(answer.Attachments[i])
 	}
-	var unwritten time.Duration
-	if i < len(answer.UnwrittenMs) {
-		unwritten = milliseconds(answer.UnwrittenMs[i])
-	}
-	r.permit.since = min(r.permit.since, now-unwritten)
-	l.overtook = unwritten > touchGap && l.panel != nil && l.panel.failsForLoss(now-unwritten)
-	l.answered(now, r.permit, unwritten, answer.Index)
+	said := timesOf(answer, i)
+	r.permit.since = min(r.permit.since, now-said.unwritten)
+	l.overtook = said.unwritten > touchGap && l.panel != nil && l.panel.failsForLoss(now-said.unwritten)
+	l.answered(now, r.permit, said)
 	l.newest = max(l.newest, answer.Newest[i])
 	l.barrier = max(l.barrier, answer.Barriers[i])
 	if i < len(answer.Openings) {

@@ -54,7 +54,9 @@ func appendNew(sites []string, site string) []string {
 func (r *Replica) Voters() ([]string, uint64) { return r.membership.VoterSites, r.membership.Index }
 
 // VotersHeard yields, for each voter, for how long no heartbeat has passed one way or the other.
-func (r *Replica) VotersHeard(yield func(ago time.Duration) bool) { r.detector.VotersHeard(yield) }
+func (r *Replica) VotersHeard(yield func(site string, ago time.Duration) bool) {
+	r.detector.VotersHeard(yield)
+}
 
 // LeaderStarved reports whether the last leader that this replica followed said that it was short of processor time.
 func (r *Replica) LeaderStarved() bool { return r.detector.LeaderStarved() }

@@ -180,7 +180,7 @@ func (m *model) checkReply(from *site, reply *wire.Reply) {
 		m.checkFate(fate)
 	default:
 		// The ledger learns of an entry at the end of the turn in which it is applied.
-		digest, body := xxhash.Sum64(reply.Body), reply.Body
+		digest, body := digestOfAnswer(reply.Body), reply.Body
 		m.w.after(0, func() {
 			if !slices.Contains(fate.answers, digest) {
 				m.w.fail(answersAreTrue, "%s answered a command with %q", from, body)
@@ -201,7 +201,7 @@ func (m *model) noteExpiry(cell int, session uint64) {
 
 func (m *model) noteAnswer(command, answer []byte) {
 	if fate := m.commands[xxhash.Sum64(command)]; fate != nil {
-		fate.answers = append(fate.answers, xxhash.Sum64(answer))
+		fate.answers = append(fate.answers, digestOfAnswer(answer))
 		m.checkFate(fate)
 	}
 }
@@ -392,4 +392,19 @@ func (m *model) checkBeliefs(c *controller) {
 			m.w.fail(oneBeliever, "%v believes in %s under fence %d; it is %+v", c, h.key, h.fence, r.fact)
 		}
 	}
+}
+
+// digestOfAnswer leaves out the times that a replica adds from its own clock.
+func digestOfAnswer(body []byte) uint64 {
+	var answer wire.Results
+	if answer.UnmarshalVT(body) != nil {
+		return xxhash.Sum64(body)
+	}
+	for _, result := range answer.Results {
+		if touched := result.Touched; touched != nil {
+			clear(touched.LeftMs)
+			clear(touched.DownMs)
+		}
+	}
+	return xxhash.Sum64(wire.Encode(&answer))
 }

@@ -59,34 +59,7 @@ func TestAFirstStallOfAWholeTTLStillEvicts(t *testing.T) {
 }
 
 func TestLongerStallsOfAllNodesStillPutOffAFailover(t *testing.T) {
-	late := 0
-	for seed := range uint64(10) {
-		scriptIn(t, plainShape(), seed, func(s scene) {
-			s.runFor(10*time.Second + time.Duration(seed)*300*time.Millisecond)
-			owner, _ := s.owner("A2", 0)
-			waiter := s.waiter("C2")
-			s.starve(1600 * time.Millisecond)
-			owner.die()
-			s.byName["A1"].crash()
-			if !s.runUntil(grantWithin, func() bool { return waiter.holding(key) != nil }) {
-				late++
-			}
-		})
-	}
-	t.Logf("%d of 10 were late", late)
-	require.Positive(t, late, "the known issue is gone")
-}
-
-// The node reaches every voter that runs. Its touch waits for a leader, and the new one ends the session first.
-func TestANewLeaderStillEvictsAnOwnerThatLostItsSponsorsMeanwhile(t *testing.T) {
-	require.Equal(t, healthyOwners, brokenBy(t, func(s scene) {
-		owner, _ := s.owner("D2", 0)
-		s.runFor(15 * time.Second)
-		owner.site.sponsorless = true
-		s.runFor(600 * time.Millisecond)
-		s.cell.leader().crash()
-		s.runFor(5 * time.Second)
-	}))
+	require.Positive(t, lateUnderStalls(t, 2500*time.Millisecond), "the known issue is gone")
 }
 
 func TestAnOwnerThatDiesAsItsNodeStopsStillKeepsItsRecordForSeconds(t *testing.T) {

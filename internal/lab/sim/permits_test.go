@@ -151,3 +151,18 @@ func TestAnOwnerThatDiesAsItJoinsACellIsStillMissedLate(t *testing.T) {
 	require.Positive(t, late, "the known issue is gone")
 	require.Less(t, late, 15)
 }
+
+// The node reaches every voter that runs, and its touch waits for a leader.
+func TestANewLeaderKeepsAnOwnerThatLostItsSponsorsMeanwhile(t *testing.T) {
+	for crashAfter := time.Duration(0); crashAfter <= 1200*time.Millisecond; crashAfter += 200 * time.Millisecond {
+		script(t, func(s scene) {
+			owner, held := s.owner("D2", 0)
+			s.runFor(15 * time.Second)
+			owner.site.sponsorless = true
+			s.runFor(crashAfter)
+			s.cell.leader().crash()
+			s.runFor(5 * time.Second)
+			s.keeps(owner, held)
+		})
+	}
+}

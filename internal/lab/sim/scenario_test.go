@@ -164,17 +164,3 @@ func (s scene) writesOrIsReplaced(owner *controller, h *holding, waiter *control
 		require.False(s.t, s.runUntil(time.Second, func() bool { return !owner.holds(key) }), "the owner is in doubt")
 	}
 }
-
-// knownLate returns an await for a known issue. The test fails once every wait is within its limit, or if any is over
-// that by more than a margin.
-func knownLate(t *testing.T, margin time.Duration) func(scene, time.Duration, string, func() bool) {
-	late := false
-	t.Cleanup(func() { require.True(t, late, "the known issue is gone: use scene.await") })
-	return func(s scene, limit time.Duration, what string, condition func() bool) {
-		t.Helper()
-		if took := s.await(limit+margin, what, condition); took > limit {
-			t.Logf("%s came %v late", what, took-limit)
-			late = true
-		}
-	}
-}

@@ -114,9 +114,7 @@ func TestAStarvedCellThatLosesItsLeaderAndAnOwnerFailsOverInTime(t *testing.T) {
 	}
 }
 
-// A known issue. With stalls of 1.2 s an election takes up to 9 s, and a commit up to 3.4.
-func TestAtSomeMomentsAStarvedCellStillFailsOverLate(t *testing.T) {
-	await := knownLate(t, 5*time.Second)
+func TestAStarvedCellFailsOverInTimeAtEveryMoment(t *testing.T) {
 	for seed := range uint64(50) {
 		for _, lost := range [][]string{{"A1"}, {"A1", "A2"}} {
 			scriptIn(t, plainShape(), seed+1, func(s scene) {
@@ -128,10 +126,33 @@ func TestAtSomeMomentsAStarvedCellStillFailsOverLate(t *testing.T) {
 				for _, site := range s.at(lost...) {
 					site.crash()
 				}
-				await(s, grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+				s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
 			})
 		}
 	}
+}
+
+func TestStallsOfNearlyATTLPutOffNoFailover(t *testing.T) {
+	require.Zero(t, lateUnderStalls(t, 1600*time.Millisecond))
+}
+
+// lateUnderStalls counts the late grants in ten runs, in each of which the leader dies with the owner.
+func lateUnderStalls(t *testing.T, stall time.Duration) int {
+	late := 0
+	for seed := range uint64(10) {
+		scriptIn(t, plainShape(), seed, func(s scene) {
+			s.runFor(10*time.Second + time.Duration(seed)*300*time.Millisecond)
+			owner, _ := s.owner("A2", 0)
+			waiter := s.waiter("C2")
+			s.starve(stall)
+			owner.die()
+			s.byName["A1"].crash()
+			if !s.runUntil(grantWithin, func() bool { return waiter.holding(key) != nil }) {
+				late++
+			}
+		})
+	}
+	return late
 }
 
 // starve has every node run for half a second between stalls, each at its own times. The stalls grow to their length.

@@ -153,7 +153,7 @@ func (d *Detector) MoreMissed(site string) (more int) {
 }
 
 // VotersHeard yields, for each voter, for how long no heartbeat has passed one way or the other.
-func (d *Detector) VotersHeard(yield func(ago time.Duration) bool) {
+func (d *Detector) VotersHeard(yield func(site string, ago time.Duration) bool) {
 	for _, site := range d.voters {
 		ago := time.Duration(0)
 		if p := d.peer(site); p != nil {
@@ -162,7 +162,7 @@ func (d *Detector) VotersHeard(yield func(ago time.Duration) bool) {
 				ago = max(ago, p.HeardAt-p.exchangedAt+d.Scaled(HeardFor))
 			}
 		}
-		if !yield(ago) {
+		if !yield(site, ago) {
 			return
 		}
 	}

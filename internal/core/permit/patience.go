@@ -1,0 +1,146 @@
+package permit
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+)
+
+// This file chooses how long to wait once a session's belief has ended.
+//
+// A cell blames no session for time in which it could not commit. All patience for load comes out of one budget, the
+// session's permit, unless the session shows that it is alive and reachable. Promise 3 then owes nobody a grant.
+
+// mayBlame reports whether a session's silence is its own fault.
+func (r *Register) mayBlame(e *entry, withdrawn bool, commitTime time.Duration) bool {
+	spent := r.now >= r.budgetEnds(e)
+	hadItsChance := withdrawn && r.servedThroughWithdrawal(e, commitTime) || (!withdrawn || spent) && r.servedWhileDue(e)
+	if !spent {
+		return hadItsChance && !r.mayHoldTouchOf(e)
+	}
+	return hadItsChance && !r.holdsTouchOf(e)
+}
+
+// budgetEnds is when the session's permits run out, but for the time that an expiry takes. One that seems sound has
+// a whole permit from its attach, and from the cell's return.
+func (r *Register) budgetEnds(e *entry) time.Duration {
+	ends := e.permitsEnd()
+	if e.unsoundSince(r.now) == Never && !e.byHomes {
+		ends = max(ends, max(e.attachedAt, r.returnedAt)+permitTime)
+	}
+	return ends - limits.MostEmbargo
+}
+
+// unsoundSince is missedSince for any two sponsors, also if no permit names their supports.
+func (e *entry) unsoundSince(now time.Duration) time.Duration {
+	first, second := Never, Never
+	for _, n := range e.notices {
+		// One sponsor withdraws all its numbers at once.
+		if n.withdrawn && n.at >= e.aliveAt && n.at != first {
+			first, second = min(first, n.at), min(second, max(first, n.at))
+		}
+	}
+	return min(second, e.missedSince(now))
+}
+
+// mayHoldTouchOf reports whether the session's next touch may be waiting for a processor. One that its sponsors miss
+// has 3 s to show otherwise, unless most others' touches wait too.
+func (r *Register) mayHoldTouchOf(e *entry) bool {
+	missedSince := e.missedSince(r.now)
+	switch {
+	case r.Starved && r.late > max(r.timely, fewLate):
+		return true
+	case r.Starved && missedSince == Never && r.now < max(e.attachedAt, r.returnedAt)+permitTime:
+		return true
+	case !r.Swamped || !r.DelaysTouches():
+		return false
+	}
+	return r.late > r.timely || r.now-touchEvery < missedSince || max(e.heardAt, e.touchedAt)-touchEvery > missedSince
+}
+
+// holdsTouchOf reports whether the fault is shown to be the cell's: it is swamped and delays touches, and the session shows life.
+func (r *Register) holdsTouchOf(e *entry) bool {
+	return r.Swamped && r.DelaysTouches() && r.showsLife(e) && r.now-e.dueAt < longestExcuse
+}
+
+// showsLife needs a session that has reached the cell since its return, and loses no packets. Its sponsors must not have
+// missed it for 3 s. If most touches are late, it is enough that it sent one within a permit's time.
+func (r *Register) showsLife(e *entry) bool {
+	if e.seenAt <= r.returnedAt || r.now < e.lossyUntil {
+		return false
+	}
+	return r.now-touchEvery < e.unsoundSince(r.now) || r.late > r.timely && r.now-e.aliveAt < permitTime
+}
+
+// DelaysTouches reports whether a touch that is missing may only be waiting: most are missing, or in the last 10 s one has
+// come over 2 s late. A cell that saves all the others in time has no such excuse, however short of time its machines are.
+func (r *Register) DelaysTouches() bool { return r.late > r.timely || r.now-r.lateTouchAt < permitTime }
+
+// judgeSelf counts the late sessions that their sponsors do not miss. If they are many, the fault is likely the cell's.
+// If none is in time there is no heir either, and service counts anew, for about a minute.
+func (r *Register) judgeSelf() {
+	r.late, r.timely = 0, 0
+	allLate, unmissed := true, 0
+	for _, e := range r.order {
+		isLate := r.now > e.dueAt+r.lateAfter
+		allLate = allLate && isLate
+		if e.missedSince(r.now) != Never {
+			continue
+		}
+		unmissed++
+		if !isLate {
+			r.timely++
+		} else if r.now >= e.lossyUntil {
+			r.late++
+		}
+	}
+	if !allLate || unmissed <= fewLate {
+		return
+	}
+	r.service.restart()
+	for _, e := range r.order {
+		if r.now-e.dueAt < longestExcuse {
+			e.servedWhenDue = Never
+		}
+	}
+}
+
+// servedWhileDue reports whether the cell has served for long enough to have saved the session's next touch. A node that
+// hears the cell may always act on the last answer: after an outage, its stale touch comes first and a good one next.
+func (r *Register) servedWhileDue(e *entry) bool {
+	served := r.served - e.servedWhenDue
+	return served >= settleTime && (r.served-e.servedWhenHeard >= 2*touchGap || r.now-e.dueAt-served < touchEvery)
+}
+
+// downSinceDue is for how long the session's next touch has been due in vain, unless it has had its chance all the same.
+// A replica that has just started cannot know.
+func (r *Register) downSinceDue(e *entry) time.Duration {
+	switch {
+	case r.now < r.unsureUntil && e.touchedAt == 0:
+		return Longest
+	case r.servedWhileDue(e):
+		return 0
+	}
+	return max(r.now-e.dueAt-r.servedSinceDue(e), 0)
+}
+
+// servedThroughWithdrawal reports whether the cell could have saved the touch that a node sends when it loses its sponsors.
+func (r *Register) servedThroughWithdrawal(e *entry, commitTime time.Duration) bool {
+	lostAt := e.lostAt(e.newestNamed())
+	last := e.notices[slices.IndexFunc(e.notices, func(n notice) bool { return n.until == lostAt })]
+	served := r.served - last.served
+	// That touch must first find a new leader, unless the node has gone with the old one.
+	interrupted := !r.serving || r.resumedAt > lostAt-min(e.ttl, limits.DefaultTTL)
+	if interrupted && served < touchGap && r.Dark != nil && !r.Dark(e.id) {
+		return false
+	}
+	actedOnAnswer := r.served-e.servedWhenHeard >= touchGap || max(e.heardAt, e.touchedAt) <= lostAt
+	if r.now >= r.budgetEnds(e) && last.at > r.outOfTouchAt {
+		return actedOnAnswer
+	}
+	// An election takes less than touchEvery and a slow commit. A cell that has been down for 5 s around the withdrawal was likely
+	// cut off itself, and waits for 2 s. A trial is under way by then, so no more is needed than any node takes to find a leader.
+	down := r.now - last.servedAt - served
+	return actedOnAnswer && served >= min(down-touchEvery-commitTime, touchEvery)
+}

@@ -1,0 +1,138 @@
+package permit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// strainedCell has ten sessions. The first is last touched at 9 s, and so are as many others as are late.
+type strainedCell struct {
+	starved, swamped bool
+	late             int
+	// The first session's last permit names no supports, or it has none at all.
+	unnamed, untouched bool
+	// Its last touch says that its way loses packets.
+	lossy bool
+	// Unless these are zero, two of its sponsors withdraw, and take that back.
+	withdrawnAt, retractedAt time.Duration
+}
+
+const lastTouch = 9 * time.Second
+
+func (c strainedCell) touches(id lease.SessionID, now time.Duration) bool {
+	switch {
+	case now%touchEvery != 0, id == 1 && c.untouched:
+		return false
+	case id == 10 && 0 < now && now < lastTouch:
+		// The cell has seen a touch come late.
+		return false
+	}
+	return now <= lastTouch || int(id) > 1+c.late
+}
+
+// endsFirstAt is when the cell ends the first session. It may end no timely one.
+func (c strainedCell) endsFirstAt(t *testing.T) time.Duration {
+	var sessions []lease.Session
+	for id := range lease.SessionID(10) {
+		sessions = append(sessions, lease.Session{ID: id + 1, TTL: limits.DefaultTTL, Attachment: 1})
+	}
+	r := NewRegister(0)
+	r.Starved, r.Swamped = c.starved || c.swamped, c.swamped
+	r.Copy(slices.Values(sessions))
+	for now := time.Duration(0); now < 2*time.Minute; now += period {
+		r.SetTime(now, true, true)
+		for _, session := range sessions {
+			part := &wire.Touch_Session{LastsMs: uint32(permitTime.Milliseconds()), Supports: []uint64{1, 2, 3}}
+			if c.unnamed && now == lastTouch {
+				part.Supports = nil
+			}
+			part.Lossy = c.lossy && session.ID == 1 && now == lastTouch
+			if c.touches(session.ID, now) {
+				r.Touch(session, &wire.Touch{Holder: 1, Number: uint64(now)}, part, now)
+			}
+		}
+		for support, at := range []time.Duration{now + period, now} {
+			if at > 0 && (at == c.withdrawnAt || at == c.retractedAt) {
+				r.Hear(&wire.Withdrawal{Sessions: []uint64{1}, Supports: []uint64{uint64(support) + 1}, LeftUs: []uint32{0}, Retracted: at == c.retractedAt})
+			}
+		}
+		verdicts, _ := r.Judge(0)
+		for _, verdict := range verdicts {
+			require.LessOrEqual(t, int(verdict.Session), 1+c.late)
+		}
+		if len(verdicts) > 0 && verdicts[0].Session == 1 {
+			return now
+		}
+	}
+	return Never
+}
+
+func TestPatienceEndsWithThePermitUnlessASessionShowsLife(t *testing.T) {
+	const withdrawnAt, permitEnds = lastTouch + 2*time.Second, lastTouch + permitTime + period
+	const lateWithdrawal = lastTouch + 6*time.Second
+	for name, c := range map[string]struct {
+		strainedCell
+		endsAt time.Duration
+	}{
+		"a sound cell acts on a withdrawal":             {strainedCell{withdrawnAt: withdrawnAt}, withdrawnAt},
+		"also if most others are late":                  {strainedCell{late: 7, withdrawnAt: lateWithdrawal}, lateWithdrawal},
+		"so does a starved one, if few are":             {strainedCell{starved: true, late: 4, withdrawnAt: lateWithdrawal}, lateWithdrawal},
+		"but not if most are":                           {strainedCell{starved: true, late: 7, withdrawnAt: lateWithdrawal}, permitEnds},
+		"a swamped one waits 3 s":                       {strainedCell{swamped: true, withdrawnAt: withdrawnAt}, withdrawnAt + touchEvery},
+		"or for a permit that names no supports":        {strainedCell{swamped: true, unnamed: true, withdrawnAt: withdrawnAt}, permitEnds},
+		"or while the sponsors hear the session":        {strainedCell{swamped: true}, permitEnds},
+		"or hear it again":                              {strainedCell{swamped: true, withdrawnAt: withdrawnAt, retractedAt: withdrawnAt + 2*time.Second}, permitEnds},
+		"or while most touches wait":                    {strainedCell{swamped: true, late: 7, withdrawnAt: lateWithdrawal}, permitEnds},
+		"a sound cell gives a newcomer 4 s":             {strainedCell{untouched: true}, settleTime},
+		"a starved one gives it a whole permit":         {strainedCell{starved: true, untouched: true}, permitTime - period},
+		"unless its sponsors miss it":                   {strainedCell{starved: true, untouched: true, withdrawnAt: 2 * time.Second}, settleTime},
+		"no delay excuses a way that loses packets":     {strainedCell{swamped: true, late: 8, lossy: true}, permitEnds},
+		"nor one that it has never heard":               {strainedCell{swamped: true, late: 8, untouched: true}, permitTime - period},
+		"nor one that its sponsors have missed for 3 s": {strainedCell{swamped: true, late: 8, unnamed: true, withdrawnAt: permitEnds}, permitEnds + touchEvery},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, c.endsAt, c.endsFirstAt(t)) })
+	}
+}
+
+func TestACellThatNoSessionReachesWaitsForAMinute(t *testing.T) {
+	require.Greater(t, strainedCell{late: 9}.endsFirstAt(t), lastTouch+time.Minute)
+}
+
+// The cell is 5 s late in ending a session whose time is up, as one with a stuttering leader may be.
+func TestACellThatIsOnlyLateBuysALossyOwnerNoNewTime(t *testing.T) {
+	s := newStage(t)
+	s.sparesAll = true
+	for _, command := range []string{"start 1.7s", "run 5s", "lossy", "cut node cell", "run 16s"} {
+		s.play(strings.Fields(command))
+	}
+	clear(s.delays)
+	touched := s.session.Touched
+	s.run(touchEvery + time.Second)
+	require.Greater(t, s.session.Touched, touched)
+	s.sparesAll = false
+	s.run(period)
+	require.True(t, s.ended, &s.story)
+}
+
+// Each sponsor runs for 0.4 s between pauses of 1.6 s.
+func TestASponsorsPausesDoNotAddUp(t *testing.T) {
+	s := newStage(t)
+	for _, command := range []string{"start 5s", "run 3.2s", "controller hangs"} {
+		s.play(strings.Fields(command))
+	}
+	for range 4 {
+		for _, command := range []string{"run 0.4s", "pause a 1.6s", "pause b 1.6s", "pause c 1.6s", "run 1.6s"} {
+			s.play(strings.Fields(command))
+		}
+	}
+	s.run(2 * period)
+	require.True(t, s.ended, &s.story)
+}
