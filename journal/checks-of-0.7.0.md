@@ -11,8 +11,10 @@ A verdict is from reading, unless a run is named.
 | `TestAFollowedBackupRestoresTheLatestWrites` | Waits for the backup's file before it kills the command | As strict. The old wait implied that file, which used to come first |
 | `TestAHomeThatWasMovingToARetiredCellIsServedAgain` | Repeats a command while it says "still has a replica" | As strict. Any other answer ends the wait, and must be the old one |
 | `TestMatching` | Only new rows. One of them was later turned round: `zone = 1b` matches the number 1, as in 0.6.0, since old agents report it so | That left no row to tell long IDs apart unless quoted. Four rows on labels now do, and the manual says when to quote |
-| `restore/damaged-log-end-passes-vouch` | One region loses power 2.8 s before the rest, so that no entry follows the write | As strict. Its verdict and its demand on the set-up are unchanged |
+| `restore/damaged-log-end-passes-vouch` | One region loses power 2.8 s before the rest, so that no entry follows the write | As strict. It loses the write on a build that writes no postscript and does not suspect a broken end |
 | `placing/old-members-drop-unknown-room` | Only its control, which CI never runs, still demanded a complete answer to another query | Weaker. Nodes of 0.6.0 cannot meet that, so the case now upgrades the region, cuts again, and demands it then |
+| `fleet/stuck-founding-names-way-on` | Replaces three disks, since one no longer stops a founding | As strict. The old fault has a case of its own, which must now end healthy |
+| The tests of a region that hardly hears, of a bench on slow disks, and of a site that was added beyond a split | Known issues, turned round | Stricter. The last is told to doubt its sites, so only its case shows when a node does |
 
 ## Checks that had grown weaker by 0.6.0
 
