@@ -2,6 +2,8 @@ package steward
 
 import (
 	"context"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
@@ -18,6 +21,9 @@ import (
 
 // cellsAtOnce bounds the cells that are asked together for their drains.
 const cellsAtOnce = 64
+
+// probedInPass bounds the retiring sites that a cell's leader probes together. The rest count as running until their turn.
+const probedInPass = 16
 
 func (s *Steward) keepDrains(ctx context.Context, cell group.ID) {
 	for live := true; live; live = sleep.For(ctx, sleep.ToBeat(passPeriod)) {
@@ -40,13 +46,16 @@ func (s *Steward) drainSites(ctx context.Context, cell group.ID) {
 	var regions sync.WaitGroup
 	defer regions.Wait()
 	atlas := s.Maps.Atlas()
+	if order := missedDepartures(atlas, stats); order != nil {
+		regions.Go(func() { _, _ = s.Caller.Do(asking, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: order}}) })
+	}
 	for _, region := range atlas.Regions() {
 		if id := group.ID(region.Group); len(missedDrains(atlas.Map(id), stats)) > 0 {
 			regions.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
 				defer cancel()
 				if current, err := s.readDuties(ctx, atlas.Map(id)); err == nil {
-					for _, drain := range missedDrains(current, stats) {
+					for _, drain := range missedDrains(current, stats, s.stillRunning(ctx, current, stats)...) {
 						_, _ = s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: drain}})
 					}
 				}
@@ -71,14 +80,51 @@ func (s *Steward) readDuties(ctx context.Context, m *wire.Map) (_ *wire.Map, err
 	return m, nil
 }
 
+// stillRunning lists the retiring sites that answer, of those that a cell does not count as gone yet.
+func (s *Steward) stillRunning(ctx context.Context, m *wire.Map, stats *wire.Stats) (running []string) {
+	var sites []string
+	for _, site := range m.GetSites() {
+		if leaves(m, site) && !slices.Contains(stats.GetRetiring(), site.Name) && s.Maps.Atlas().Format() >= replica.Format070 {
+			sites = append(sites, site.Name)
+		}
+	}
+	rand.Shuffle(len(sites), reflect.Swapper(sites))
+	probed := min(len(sites), probedInPass)
+	for i, echo := range s.Prober.ProbeAll(ctx, sites[:probed]) {
+		if echo != nil {
+			running = append(running, sites[i])
+		}
+	}
+	return append(running, sites[probed:]...)
+}
+
+func leaves(m *wire.Map, site *wire.SiteEntry) bool {
+	return m.Sealed || site.State == wire.SiteEntry_RETIRING
+}
+
+// missedDepartures is the order for the sites that a cell has as drained, though they have left the fleet, or nil.
+func missedDepartures(atlas directory.Atlas, stats *wire.Stats) *wire.Drain {
+	gone := slices.DeleteFunc(slices.Clone(stats.GetOnlyDrained()), func(name string) bool {
+		site, _ := atlas.Site(name)
+		return site != nil
+	})
+	if len(gone) == 0 || !atlas.Complete() {
+		return nil
+	}
+	return &wire.Drain{Sites: gone, Retiring: true, OffDuty: true, BeforeOrder: stats.DutyOrders + 1}
+}
+
 // missedDrains lists what would bring a cell into line with a region's map. All sites of a sealed one are retiring.
-func missedDrains(m *wire.Map, stats *wire.Stats) (drains []*wire.Drain) {
+// One that is still running is only drained, so that its controllers give up their records wherever they opened.
+func missedDrains(m *wire.Map, stats *wire.Stats, running ...string) (drains []*wire.Drain) {
 	drained, retiring, active := &wire.Drain{}, &wire.Drain{Retiring: true}, &wire.Drain{Undo: true}
 	for _, site := range m.GetSites() {
 		order, mistaken := drained, stats.GetRetiring()
-		if m.Sealed || site.State == wire.SiteEntry_RETIRING {
+		switch {
+		case slices.Contains(running, site.Name):
+		case leaves(m, site):
 			order, mistaken = retiring, stats.GetOnlyDrained()
-		} else if site.State == wire.SiteEntry_ACTIVE {
+		case site.State == wire.SiteEntry_ACTIVE:
 			order = active
 		}
 		if order.Undo == slices.Contains(stats.GetOffDuty(), site.Name) || slices.Contains(mistaken, site.Name) {

@@ -26,7 +26,8 @@ func (s *State) addressee(handoff *wire.Release, lot []*record) (target *session
 		least = atHome
 	}
 	for _, c := range s.attached {
-		if !c.named(handoff.To) || !s.mayHold(c, lot...) {
+		named := c.named(handoff.To) || c.origin == handoff.To && s.has(nearNamesakes)
+		if !named || !s.mayHold(c, lot...) {
 			continue
 		}
 		near := s.nearness(c, handoff.To, lot[0])

@@ -20,6 +20,7 @@ func TestAHandoffGoesToTheNamesakeAtTheSiteThatItImplies(t *testing.T) {
 		"the owner's site":     {[]place{{"site", ""}, {"h", ""}, {"far", ""}}, "upf", true, "upf@site"},
 		"the home's":           {[]place{{"h", ""}, {"far", ""}}, "upf", true, "upf@h"},
 		"one that opened away": {[]place{{"far", "site"}, {"site", "far"}}, "upf", true, "upf@site"},
+		"one that is away":     {[]place{{"bos", "nyc"}}, "upf@nyc", false, "upf@nyc"},
 		"not a visitor":        {[]place{{"bos", ""}, {"bos", "nyc"}}, "upf@bos", false, "upf@bos"},
 		"none before inviting": {[]place{{"far", ""}}, "upf", true, "b@site"},
 		"any after inviting":   {[]place{{"far", ""}}, "upf", false, "upf@far"},

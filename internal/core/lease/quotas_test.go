@@ -168,3 +168,13 @@ func TestARefusedAcquireNamesTheKeysOfTheWidestFullQuota(t *testing.T) {
 	}})
 	require.Equal(t, "h/gpu-", c.expect(wire.Code_OVER_QUOTA, acquire(1, "h/gpu-1")).QuotaKeys)
 }
+
+// This is a known issue.
+func TestAQuotaStillHasNoTotalOverHomes(t *testing.T) {
+	c := newCell(t)
+	c.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: "other"}}})
+	c.setQuotas(&wire.Quotas{Version: 1, List: []*wire.Quota{{Prefix: "*/team/", Records: new(uint64(1))}}})
+	c.take(1, "h/team/1")
+	c.expect(wire.Code_OVER_QUOTA, acquire(1, "h/team/2"))
+	c.take(1, "other/team/1")
+}

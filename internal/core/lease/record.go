@@ -350,7 +350,7 @@ func (s *State) settle(r *record) {
 	case !s.has(bundleLots) || r.bundle == "" && r.next.to == 0:
 		s.vacate(r, true)
 	default:
-		s.giveUp(s.heldLot(r))
+		s.giveUpEnded(s.heldLot(r))
 	}
 }
 

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -18,7 +19,18 @@ func (r *record) standing() *wire.Before {
 	if r.unheard != nil {
 		return r.unheard
 	}
-	return &wire.Before{Pool: r.pool, Bundle: r.bundle, Origin: r.origin, Acquired: r.originAcquire()}
+	was := &wire.Before{Pool: r.pool, Bundle: r.bundle, Origin: r.origin, Acquired: r.originAcquire(), TakenFrom: uint64(r.takenFrom)}
+	if r.bundle != "" {
+		was.LastOwner = uint64(cmp.Or(r.lastOwner, r.lotName().holder))
+	}
+	return was
+}
+
+// leftMates reports whether a record has gone to a waiter without some of the lot that a session had.
+func (r *record) leftMates(holder SessionID) bool {
+	return holder != 0 && r.owner.acquire != 0 && slices.ContainsFunc(r.mates(), func(mate *record) bool {
+		return mate != r && mate.lotName().holder == holder
+	})
 }
 
 // push is called with the function that starts a pushed lease, which is unheard if there is anything to put back.
@@ -26,6 +38,7 @@ func (s *State) push(r *record, start func()) {
 	was := r.standing()
 	start()
 	changed := cmp.Or(was.Pool, r.pool) != r.pool || was.Bundle != r.bundle || was.Origin != r.origin
+	changed = changed || was.TakenFrom != 0 || r.leftMates(SessionID(was.LastOwner))
 	if changed && s.has(unheardGrants) {
 		s.reindex(r, func() { r.unheard = was })
 	}
@@ -75,6 +88,8 @@ func (s *State) putBack(r *record) {
 	}
 	s.reindex(r, func() {
 		r.pool, r.origin, r.acquired, r.unheard = pool, was.Origin, was.Acquired, nil
+		r.lastOwner = SessionID(was.LastOwner)
+		r.takenFrom = cmp.Or(SessionID(was.TakenFrom), r.takenFrom)
 		if pool == was.Pool {
 			// Nothing is left for a cancel or a decline to undo.
 			r.formerPool, r.owner.acquire = nil, 0
@@ -83,5 +98,21 @@ func (s *State) putBack(r *record) {
 	})
 	if r.bundle != was.Bundle {
 		s.regather(r, func() { s.setBundle(r, was.Bundle) })
+	}
+}
+
+// giveUpEnded is giveUp for the lot of a session that has ended. What putBack has given a last owner rejoins that one's lot.
+func (s *State) giveUpEnded(lot []*record) {
+	rejoins := lot[0].lastOwner
+	alike := !slices.ContainsFunc(lot, func(r *record) bool { return r.lastOwner != rejoins })
+	leaving := slices.Concat(lot, lot[0].gathered(lot[0].owner.id))
+	s.giveUp(lot)
+	if rejoins == 0 || !alike || !s.has(unheardGrants) {
+		return
+	}
+	for _, r := range leaving {
+		if r.owner.session == nil && !r.gathering {
+			s.reindex(r, func() { r.lastOwner = rejoins })
+		}
 	}
 }

@@ -143,3 +143,27 @@ func TestACancelFreesARecordThatAnUnheardGrantPutInAPool(t *testing.T) {
 	c.ok(cancel(4, "h/1", queued.Id))
 	require.Equal(t, []string{"", "chain"}, []string{c.read("h/1").Pool, c.read("h/1").Bundle})
 }
+
+func TestADeadWaiterSplitsNoBundleThatHasNoHeir(t *testing.T) {
+	for _, pool := range []string{"pool", "tools"} {
+		c := newCell(t)
+		waits := acquire(2, "h/a")
+		waits.GetAcquire().Controller.Pool = pool
+		c.all(createBundle(1, "label", "h/a", "h/b"), waits)
+		c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+		require.Equal(t, "c@site", c.read("h/a").Owner)
+		c.command(&wire.Command{Expire: c.expiry(2)})
+		c.restart()
+		c.command(&wire.Command{Deal: deal()})
+		require.Len(t, c.records["h/a"].unownedLot(), 2, pool)
+	}
+}
+
+func TestADeadWaiterUndoesNoRevoke(t *testing.T) {
+	c := newCell(t)
+	c.take(2, "h/1")
+	c.all(standBy(2, 10), standBy(4, 10), acquire(6, "h/1"), revoke("h/1", true))
+	c.restart()
+	c.command(&wire.Command{Expire: c.expiry(6), Deal: deal(2, 4)})
+	require.Equal(t, "e@site", c.read("h/1").Owner)
+}

@@ -107,3 +107,11 @@ func TestNewKeyIsPrivateWhateverItReplaces(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 0o600, info.Mode().Perm())
 }
+
+// This is a known issue.
+func TestAClientThatIsGivenNoListStillTrustsARevokedNode(t *testing.T) {
+	f := newClientFixture(t)
+	handshake, _ := f.load()
+	require.NoError(t, f.Revoke(f.node))
+	require.NoError(t, handshake())
+}

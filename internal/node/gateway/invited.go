@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -27,6 +28,7 @@ func (g *Server) invited(invitation *wire.Invitation, answer func(*wire.Invitati
 }
 
 // namesakes lists the sessions of a controller, the last to renew first: one that has just died still passes for live.
+// Those of other sites come last.
 func (g *Server) namesakes(controller string) []*session {
 	renewed := map[*session]time.Time{}
 	for _, s := range g.allSessions() {
@@ -36,7 +38,15 @@ func (g *Server) namesakes(controller string) []*session {
 			s.mu.Unlock()
 		}
 	}
-	return slices.SortedFunc(maps.Keys(renewed), func(a, b *session) int { return renewed[b].Compare(renewed[a]) })
+	visits := func(s *session) int {
+		if origin := s.controller.Origin(); origin == controller || origin == controller+"@"+g.config.Site {
+			return 0
+		}
+		return 1
+	}
+	return slices.SortedFunc(maps.Keys(renewed), func(a, b *session) int {
+		return cmp.Or(visits(a)-visits(b), renewed[b].Compare(renewed[a]))
+	})
 }
 
 func (s *session) accept(invitation *wire.Invitation, answer func(*wire.InvitationAnswer)) bool {

@@ -70,9 +70,9 @@ func (s *session) meets(other *wire.Controller) bool {
 	})
 }
 
-// named reports whether the session is meant by "name" or "name@site".
+// named reports whether the session is meant by "name" or "name@site", with its own site or that at which it opened.
 func (s *session) named(name string) bool {
-	return name == s.controller.Name || name == s.controller.Name+"@"+s.controller.Site
+	return name == s.controller.Name || name == s.controller.Name+"@"+s.controller.Site || name == s.controller.Origin()
 }
 
 // replaces reports whether a successor takes the place of a session that leaves, and so must be attached to its
