@@ -6,6 +6,6 @@
 - **Cause:** drains went by the site at which a session was opened, and not by its own.
 - **Fix:** drains, their counts and `--safe-to-stop` go by the session's own site. A drain by `name@site` takes either. It needs format 7.
   A session that was benched before that is corrected at its next attach, or at the next drain of any kind.
-- **A regression of the first fix:** its own site's retirement then benched such a session for good, which `failover/retired-site-splits-upgrade` showed. It now counts as the neighbour's from the retirement on, unless the site was drained before.
+- **A regression of the first fix:** its own site's retirement then benched such a session for good, which `failover/retired-site-splits-upgrade` showed. It now counts as the neighbour's once its retiring site [is silent or gone](retirement-overlooks-own-controller.md).
 - **Cost:** none.
 - **Tests:** `TestASitesDrainIsForItsOwnControllersWhereverTheyOpened`, `TestAStandbyThatANeighboursDrainBenchedBeforeTheUpgradeServesAgain`.

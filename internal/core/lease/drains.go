@@ -15,7 +15,7 @@ const maxDrains = 4096
 const maxRepeatedDrains = 1024
 
 // dutySite is the site whose drain is for a controller. Nothing undoes a retirement, so a session that was opened at a
-// neighbour then counts as the neighbour's, as it would if it started again.
+// neighbour counts as the neighbour's once its retiring site is silent or gone, as it would if it started again.
 func (s *State) dutySite(c *wire.Controller) string {
 	if c.OwnSite != "" && s.has(drainsByOwnSite) && !slices.Contains(s.saved.Retiring, c.OwnSite) {
 		return c.OwnSite
