@@ -14,8 +14,8 @@ import (
 // calls for each block.
 const tableWriteBytes = 256 << 10
 
-// compactionCategory is how Pebble labels the files that its compactions write.
-const compactionCategory = "pebble-compaction"
+// compactionCategory is how Pebble labels the files that its compactions write, and incomingCategory how checkpoints label theirs.
+const compactionCategory, incomingCategory = "pebble-compaction", "incoming"
 
 // tableFS is the file system, with larger writes to tables, and patience when the disk is full.
 type tableFS struct {
@@ -28,10 +28,13 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	// A compaction that waited would hold on to the last free space. It fails, and is tried again.
-	if category == compactionCategory {
+	// A compaction or a checkpoint that waited would hold on to the last free space. It fails, and is tried again.
+	switch category {
+	case compactionCategory:
 		file = scratchFile{file, fs.store.Shared}
-	} else {
+	case incomingCategory:
+		file = countedFile{file, fs.store.Shared}
+	default:
 		file = patientFile{file, fs.store}
 	}
 	if !strings.HasSuffix(name, ".sst") {
@@ -110,6 +113,18 @@ func (f *rewritingFile) Sync() error {
 		f.synced, f.unsynced = f.synced+int64(len(f.unsynced)), nil
 	}
 	return err
+}
+
+// countedFile has the disk's space measured as it is used.
+type countedFile struct {
+	vfs.File
+	node *Shared
+}
+
+func (f countedFile) Write(data []byte) (int, error) {
+	written, err := f.File.Write(data)
+	f.node.wrote(written)
+	return written, err
 }
 
 // scratchFile is a compaction's output, whose size the disk is about to get back.

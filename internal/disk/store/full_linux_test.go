@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -202,19 +204,57 @@ func TestAFirstStartWaitsForRoom(t *testing.T) {
 	launchtest.WaitReady(t, cluster)
 }
 
+func storeIn(t *testing.T, dir string, log io.Writer) store.Config {
+	config := store.Config{
+		Dir: filepath.Join(dir, "replica"), MarkFile: filepath.Join(t.TempDir(), "mark"), Logger: slog.New(slog.NewTextHandler(log, nil)),
+		Failed: func(err error) { panic(err) }, Finished: func(...func()) {},
+	}
+	config.Shared = store.NewShared(dir, 64<<20, config.Logger)
+	t.Cleanup(config.Shared.Close)
+	return config
+}
+
+// waits is a log that notes whether a replica has waited for room.
+type waits struct{ atomic.Bool }
+
+func (w *waits) Write(line []byte) (int, error) {
+	w.CompareAndSwap(false, bytes.Contains(line, []byte("waits for room")))
+	return len(line), nil
+}
+
+func TestACheckpointThatDoesNotFitHoldsNoRoom(t *testing.T) {
+	cluster := onSmallDisk(t, 16)
+	if cluster == nil {
+		return
+	}
+	dir, waited := cluster.Sites[0].DataDir, &waits{}
+	config := storeIn(t, dir, waited)
+	disk, err := store.Open(config)
+	require.NoError(t, err)
+	ballast, incoming := filepath.Join(dir, "ballast"), filepath.Join(config.Dir, "incoming-0.sst")
+	fill(t, ballast, 1<<20)
+	saved := value("key", 2<<20)
+	disk.Save(replica.StateWrite{Changes: []replica.Change{{Key: "key", Value: saved}}}, nil)
+	await(t, "the checkpoint to wait", waited.Load)
+	await(t, "the room to come back", func() bool { return os.WriteFile(filepath.Join(dir, "other"), make([]byte, 512<<10), 0o600) == nil })
+	require.NoError(t, errors.Join(os.Remove(ballast), disk.Close()))
+
+	require.NoError(t, os.WriteFile(incoming, saved, 0o600))
+	disk, err = store.Open(config)
+	require.NoError(t, err)
+	defer disk.Close()
+	require.NoFileExists(t, incoming, "a start frees what a crash has left")
+	read, _ := disk.Get(0, "key")
+	require.True(t, bytes.Equal(saved, read))
+}
+
 func TestAnAbandonedStoreWaitsForNoRoom(t *testing.T) {
 	cluster := onSmallDisk(t, 16)
 	if cluster == nil {
 		return
 	}
 	dir := cluster.Sites[0].DataDir
-	config := store.Config{
-		Dir: filepath.Join(dir, "replica"), MarkFile: filepath.Join(t.TempDir(), "mark"), Logger: slog.New(slog.DiscardHandler),
-		Failed: func(err error) { panic(err) }, Finished: func(...func()) {},
-	}
-	config.Shared = store.NewShared(dir, 64<<20, config.Logger)
-	defer config.Shared.Close()
-	disk, err := store.Open(config)
+	disk, err := store.Open(storeIn(t, dir, io.Discard))
 	require.NoError(t, err)
 	fill(t, filepath.Join(dir, "ballast"), 0)
 	disk.Append(replica.LogWrite{Identity: &wire.Identity{Writes: 1}}, nil)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -145,7 +146,7 @@ func (n *Shared) Rest(duration time.Duration) { n.restUntil.Store(new(time.Now()
 func (n *Shared) restLeft() time.Duration { return time.Until(*n.restUntil.Load()) }
 
 // IsFull reports whether a write found no space.
-func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+func IsFull(err error) bool { return wal.IsFull(err) }
 
 func lacksSpace(err error) bool {
 	return IsFull(err) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)

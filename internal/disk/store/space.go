@@ -44,13 +44,17 @@ func (n *Shared) Lend(fit func(spare int64)) { n.borrower.Store(&fit) }
 
 func (n *Shared) short() bool { return n.Space().Shortage != wire.Shortage_ENOUGH }
 
-func (n *Shared) measure() {
-	// If a file system does not know its size, the writes themselves will tell.
-	total, free := int64(unknownBytes), int64(unknownBytes)
+func (n *Shared) diskBytes() (total, free int64) {
 	if stat := (unix.Statfs_t{}); unix.Statfs(n.dir, &stat) == nil && stat.Blocks > 0 {
 		block := uint64(stat.Bsize)
-		total, free = int64(stat.Blocks*block), int64(stat.Bavail*block)
+		return int64(stat.Blocks * block), int64(stat.Bavail * block)
 	}
+	// If a file system does not know its size, the writes themselves will tell.
+	return unknownBytes, unknownBytes
+}
+
+func (n *Shared) measure() {
+	total, free := n.diskBytes()
 	stores, largest := n.all(), int64(0)
 	for _, s := range stores {
 		largest = max(largest, s.compactedBytes())

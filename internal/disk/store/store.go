@@ -77,6 +77,9 @@ type Store struct {
 // Open opens or creates a store.
 func Open(config Config) (_ *Store, err error) {
 	s := &Store{Config: config}
+	if _, err = s.removeIncoming(); err != nil {
+		return nil, err
+	}
 	// Pebble takes a damaged record for the end of its manifest, and deletes the tables that it then does not
 	// know. Only the log shows that, so nothing is opened for writing until the two agree.
 	if tables, _ := fs.Glob(os.DirFS(config.Dir), stateDir+"/*.sst"); len(tables) > 0 {

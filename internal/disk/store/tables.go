@@ -1,15 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/sleep"
@@ -41,17 +43,8 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		for _, change := range write.Changes {
 			bytes += len(change.Key) + len(change.Value)
 		}
-		changes := replica.Sorted(write.Changes)
-		var paths []string
-		for len(paths) == 0 || len(changes) > 0 {
-			path, rest := filepath.Join(s.Dir, fmt.Sprintf("incoming-%d.sst", len(paths))), changes
-			// Nothing of a table is known to be saved if its sync finds no space, so all of it is written again.
-			s.check(s.whenSpace(func() (err error) {
-				changes, err = s.writeTable(path, write, rest, len(paths) == 0)
-				return err
-			}))
-			paths = append(paths, path)
-		}
+		paths, err := s.writeTablesWhenSpace(write)
+		s.check(err)
 		s.check(s.db.Ingest(context.Background(), paths))
 		s.measureTables()
 		s.usage.note(write, int64(bytes))
@@ -61,9 +54,51 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 	}
 }
 
+// writeTablesWhenSpace holds no space while it waits for more. The node's logs need what is left, and so does its next start.
+// Nothing of a table is known to be saved if its sync finds no space, so all of it has to be written again anyway.
+func (s *Store) writeTablesWhenSpace(write replica.StateWrite) (paths []string, err error) {
+	changes := replica.Sorted(write.Changes)
+	var refusal error
+	var tooLittle int64
+	err = s.whenSpace(func() (err error) {
+		if refusal != nil {
+			if _, free := s.Shared.diskBytes(); free <= tooLittle {
+				return refusal
+			}
+		}
+		if paths, refusal = s.writeTables(write, changes); refusal != nil {
+			tooLittle, err = s.removeIncoming()
+		}
+		return cmp.Or(err, refusal)
+	})
+	return paths, err
+}
+
+func (s *Store) writeTables(write replica.StateWrite, changes []replica.Change) (paths []string, err error) {
+	for err == nil && (len(paths) == 0 || len(changes) > 0) {
+		path := filepath.Join(s.Dir, fmt.Sprintf("incoming-%d.sst", len(paths)))
+		changes, err = s.writeTable(path, write, changes, len(paths) == 0)
+		paths = append(paths, path)
+	}
+	return paths, err
+}
+
+// removeIncoming deletes the tables that Pebble has not adopted, and returns their size. Those that it has adopted have other names.
+func (s *Store) removeIncoming() (bytes int64, err error) {
+	names, err := fs.Glob(os.DirFS(s.Dir), "incoming-*.sst")
+	for _, name := range names {
+		path := filepath.Join(s.Dir, name)
+		if info, err := os.Stat(path); err == nil {
+			bytes += info.Size()
+		}
+		err = errors.Join(err, os.Remove(path))
+	}
+	return bytes, err
+}
+
 // writeTable returns the changes that are left for the next table. A file that is in its way is unlinked, never overwritten.
 func (s *Store) writeTable(path string, write replica.StateWrite, changes []replica.Change, first bool) ([]replica.Change, error) {
-	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := s.options.FS.Create(path, incomingCategory)
 	if err != nil {
 		return nil, err
 	}

@@ -27,3 +27,15 @@ func writeSynced(file *os.File, data []byte, offset int64) error {
 	}
 	return err
 }
+
+// readPastCache reads what the disk has of a file. The sync leaves no page dirty, so the kernel can drop them all.
+func readPastCache(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}

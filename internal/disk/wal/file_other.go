@@ -2,7 +2,10 @@
 
 package wal
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 func openSynced(path string, flags int) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|flags, 0o600)
@@ -15,3 +18,6 @@ func writeSynced(file *os.File, data []byte, offset int64) error {
 	}
 	return file.Sync()
 }
+
+// readPastCache is only for Linux. Elsewhere a start waits for room.
+func readPastCache(string) ([]byte, error) { return nil, errors.ErrUnsupported }

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -54,10 +55,10 @@ func returnToPool(t *testing.T, pool string, contents []byte) {
 	require.NoError(t, unix.Fallocate(int(image.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, int64(len(contents))))
 }
 
-// Linux reports a failed writeback once. The pages stay in the cache as if they were saved, and the next process's sync succeeds.
-func TestARecordWhoseSyncFailedIsSavedBeforeItCounts(t *testing.T) {
+// cachedOnly makes a log whose one record has not reached the disk. Linux reports a failed writeback once. The pages
+// stay in the cache as if they were saved, and the next process's sync succeeds.
+func cachedOnly(t *testing.T, record text) (string, *os.File) {
 	dir, pool := thinDisk(t)
-	record := filled(7, blockBytes/2)
 	encoded, err := appendRecord(aligned(2*len(record)), record)
 	require.NoError(t, err)
 	path, ballast := (&Log{dir: dir}).path(1), filepath.Join(pool, "ballast")
@@ -65,7 +66,7 @@ func TestARecordWhoseSyncFailedIsSavedBeforeItCounts(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, padding, 0o600))
 	segment, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, errors.Join(err, segment.Sync()))
-	defer segment.Close()
+	t.Cleanup(func() { segment.Close() })
 
 	returnToPool(t, pool, padding)
 	require.ErrorIs(t, os.WriteFile(ballast, make([]byte, 8<<20), 0o600), syscall.ENOSPC)
@@ -73,11 +74,47 @@ func TestARecordWhoseSyncFailedIsSavedBeforeItCounts(t *testing.T) {
 	require.NoError(t, err)
 	require.Error(t, segment.Sync())
 	require.NoError(t, os.Remove(ballast))
+	return dir, segment
+}
 
+func TestARecordWhoseSyncFailedIsSavedBeforeItCounts(t *testing.T) {
+	record := filled(7, blockBytes/2)
+	dir, segment := cachedOnly(t, record)
 	_, counted := reopen(t, dir)
 	requireRecords(t, []text{record}, counted)
 	// A power cut would drop the cache too.
 	require.NoError(t, unix.Fadvise(int(segment.Fd()), 0, 0, unix.FADV_DONTNEED))
 	_, kept := reopen(t, dir)
 	requireRecords(t, counted, kept)
+}
+
+func leaveNoRoom(t *testing.T, dir string) {
+	ballast, err := os.Create(filepath.Join(dir, "ballast"))
+	require.NoError(t, err)
+	defer ballast.Close()
+	for at := int64(0); err == nil; at += blockBytes {
+		err = unix.Fallocate(int(ballast.Fd()), 0, at, blockBytes)
+	}
+	require.ErrorIs(t, err, syscall.ENOSPC)
+}
+
+func TestWithoutRoomARecordWhoseSyncFailedDoesNotCount(t *testing.T) {
+	dir, _ := cachedOnly(t, filled(7, blockBytes/2))
+	leaveNoRoom(t, dir)
+	_, counted := reopen(t, dir)
+	require.Empty(t, counted)
+}
+
+func TestAStartWithoutRoomWritesNothingOver(t *testing.T) {
+	dir, _ := thinDisk(t)
+	log, _ := reopen(t, dir)
+	want := []text{filled('a', 100)}
+	path, longAgo := log.path(add(t, log, want...)), time.Unix(1, 0)
+	require.NoError(t, os.Chtimes(path, longAgo, longAgo))
+	leaveNoRoom(t, dir)
+	_, got := reopen(t, dir)
+	requireRecords(t, want, got)
+	segment, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, longAgo, segment.ModTime())
 }
