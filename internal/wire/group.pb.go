@@ -824,6 +824,8 @@ type Request struct {
 	Vouch bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// The word is to count in spite of a Suspicion.
 	ForceVouch bool `protobuf:"varint,200,opt,name=force_vouch,json=forceVouch,proto3" json:"force_vouch,omitempty"`
+	// With a ping, before a vouch: the highest fence that any cell or map is known to have.
+	KnownFence uint64 `protobuf:"varint,210,opt,name=known_fence,json=knownFence,proto3" json:"known_fence,omitempty"`
 	// With a frame: the followers that were sent a copy.
 	CopiedTo []string `protobuf:"bytes,150,rep,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"`
 	// Spare bytes that are encoded just before the command of such a frame, so that it becomes an entry where it lies.
@@ -993,6 +995,13 @@ func (x *Request) GetForceVouch() bool {
 		return x.ForceVouch
 	}
 	return false
+}
+
+func (x *Request) GetKnownFence() uint64 {
+	if x != nil {
+		return x.KnownFence
+	}
+	return 0
 }
 
 func (x *Request) GetCopiedTo() []string {
@@ -1361,7 +1370,9 @@ type ReplicaStatus struct {
 	MarkVanished bool      `protobuf:"varint,92,opt,name=mark_vanished,json=markVanished,proto3" json:"mark_vanished,omitempty"`
 	Suspicion    Suspicion `protobuf:"varint,200,opt,name=suspicion,proto3,enum=kestrel.wire.Suspicion" json:"suspicion,omitempty"`
 	// The site keeps the files of a replica that had applied other entries than its group.
-	Forked        bool `protobuf:"varint,201,opt,name=forked,proto3" json:"forked,omitempty"`
+	Forked bool `protobuf:"varint,201,opt,name=forked,proto3" json:"forked,omitempty"`
+	// The highest fence that the replica has applied.
+	Fence         uint64 `protobuf:"varint,210,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1562,6 +1573,13 @@ func (x *ReplicaStatus) GetForked() bool {
 		return x.Forked
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
 }
 
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
@@ -3155,8 +3173,10 @@ type Proposal struct {
 	Command []byte         `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	// Which meaning the command has: a replica.Format.
 	Format uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
-	// Unix time by the proposer's clock. It is only for history, and decides nothing.
+	// Unix time by the proposer's clock. It dates history, and the leap of the fences in a new era.
 	AtMs int64 `protobuf:"varint,8,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// What the proposer was told before a vouch. The first proposal of an era raises the fences above it.
+	KnownFence uint64 `protobuf:"varint,210,opt,name=known_fence,json=knownFence,proto3" json:"known_fence,omitempty"`
 	// Nobody may learn of the command's effects until so long after it was proposed.
 	HoldUs        uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3238,6 +3258,13 @@ func (x *Proposal) GetFormat() uint32 {
 func (x *Proposal) GetAtMs() int64 {
 	if x != nil {
 		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Proposal) GetKnownFence() uint64 {
+	if x != nil {
+		return x.KnownFence
 	}
 	return 0
 }
@@ -3765,7 +3792,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xef\x04\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x91\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -3787,7 +3814,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
 	"\x05vouch\x18( \x01(\bR\x05vouch\x12 \n" +
 	"\vforce_vouch\x18\xc8\x01 \x01(\bR\n" +
-	"forceVouch\x12\x1c\n" +
+	"forceVouch\x12 \n" +
+	"\vknown_fence\x18\xd2\x01 \x01(\x04R\n" +
+	"knownFence\x12\x1c\n" +
 	"\tcopied_to\x18\x96\x01 \x03(\tR\bcopiedTo\x12 \n" +
 	"\vheader_room\x18\xf4\x03 \x01(\fR\n" +
 	"headerRoom\"\xbe\x06\n" +
@@ -3830,7 +3859,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x98\b\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xaf\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3856,7 +3885,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\twent_back\x18[ \x01(\bR\bwentBack\x12#\n" +
 	"\rmark_vanished\x18\\ \x01(\bR\fmarkVanished\x126\n" +
 	"\tsuspicion\x18\xc8\x01 \x01(\x0e2\x17.kestrel.wire.SuspicionR\tsuspicion\x12\x17\n" +
-	"\x06forked\x18\xc9\x01 \x01(\bR\x06forked\x1a\xdc\x01\n" +
+	"\x06forked\x18\xc9\x01 \x01(\bR\x06forked\x12\x15\n" +
+	"\x05fence\x18\xd2\x01 \x01(\x04R\x05fence\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -4038,7 +4068,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\x06R\alineage\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xeb\x01\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x8d\x02\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -4046,7 +4076,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\adesired\x18\x05 \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12\x18\n" +
 	"\acommand\x18\x06 \x01(\fR\acommand\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x13\n" +
-	"\x05at_ms\x18\b \x01(\x03R\x04atMs\x12\x17\n" +
+	"\x05at_ms\x18\b \x01(\x03R\x04atMs\x12 \n" +
+	"\vknown_fence\x18\xd2\x01 \x01(\x04R\n" +
+	"knownFence\x12\x17\n" +
 	"\ahold_us\x18( \x01(\x04R\x06holdUsJ\x04\b\x04\x10\x05\"\xa4\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +

@@ -4,15 +4,20 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/control/overview"
+	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 )
+
+// fencePatience bounds the search for the highest fence, and then its telling. A vouch must not wait for sites that are away.
+const fencePatience = 2 * time.Second
 
 // VouchSite implements kestrelv1.AdminServer. It needs no quorum.
 func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequest) (*kestrelv1.Progress, error) {
@@ -47,6 +52,7 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 				return nil, failf(route.ErrRefused, "%s: bring another voter back, or take that risk with --force", overview.Suspect(status.Suspicion, site))
 			}
 		}
+		s.shareHighestFence(ctx, glance, replicas)
 		var calls errgroup.Group
 		for _, status := range replicas {
 			calls.Go(func() error {
@@ -59,6 +65,43 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 		}
 		return done("vouched for %s at %s", overview.Count(len(replicas), "replica"), site)
 	})
+}
+
+// shareHighestFence tells the voters of some replicas' cells, any of which may come to lead, the highest fence that can be found.
+// If the vouch is wrong, its cell may have lost a restore, or the arrival of a home, that had raised its fences as far.
+func (s *Server) shareHighestFence(ctx context.Context, glance *probe.Glance, replicas []*wire.ReplicaStatus) {
+	if len(replicas) == 0 {
+		return
+	}
+	atlas := s.atlas()
+	cells := atlas.Cells()
+	sightings := make([]probe.Sighting, len(cells))
+	var all sync.WaitGroup
+	survey, endSurvey := context.WithTimeout(ctx, fencePatience)
+	defer endSurvey()
+	for i, cell := range cells {
+		all.Go(func() { sightings[i] = glance.Inspect(survey, cell.Quorum) })
+	}
+	all.Wait()
+	highest := atlas.Root().GetFenceFloor()
+	for _, sighting := range sightings {
+		for _, echo := range sighting.Echoes {
+			highest = max(highest, echo.GetStatus().GetFence())
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, fencePatience)
+	defer cancel()
+	for _, status := range replicas {
+		for _, peer := range status.Peers {
+			if probe.Hears(peer) {
+				all.Go(func() {
+					// A voter that misses this still leaps by the date.
+					_, _ = s.Steward.Caller.Call(ctx, route.Request{Group: group.ID(status.Group), Site: peer.Site, Body: &wire.Request{KnownFence: highest}})
+				})
+			}
+		}
+	}
+	all.Wait()
 }
 
 // groupsAt lists the groups that a site has replicas of. While no parent has a leader, this node's maps may not name them all.

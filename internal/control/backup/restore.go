@@ -27,14 +27,6 @@ const MaxGeneration = uint32(lease.MaxFence >> lease.GenerationShift)
 // Generation is the generation that a fence belongs to.
 func Generation(fence uint64) uint32 { return uint32(fence >> lease.GenerationShift) }
 
-// headStart is how far into its generation a restore begins. It is a second line of defence: if an old ledger lets a generation
-// be used again, the date puts the new fences above the earlier ones, unless a cell granted over 4,096 a second in between.
-func headStart(now time.Time) uint64 {
-	const perSecond, mostSeconds = 1 << 12, 1 << 30
-	seconds := now.Unix() - time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).Unix()
-	return uint64(min(max(seconds, 0), mostSeconds)) * perSecond
-}
-
 // BeginRestore checks everything before it changes anything. It raises the root's floor before the
 // cells' counters, so that a cell founded meanwhile gets one or the other.
 func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginRestoreRequest) (*kestrelv1.Intake, error) {
@@ -212,7 +204,7 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 		return nil, invalidf("the generation is spent: by the fleet's folder, %s for a restore before this one, so the new one must be above %d",
 			overview.Count(int(root.SpentGenerations), "cluster")+" had been made", root.SpentGenerations)
 	case request.Generation > present:
-		change.FenceFloor, change.Restored = uint64(request.Generation)<<lease.GenerationShift+headStart(time.Now()), request.Source
+		change.FenceFloor, change.Restored = uint64(request.Generation)<<lease.GenerationShift+lease.HeadStart(time.Now()), request.Source
 	case request.Generation < present || root.Restored != request.Source:
 		return nil, invalidf("the cluster is at generation %d already, so the new one must be higher", present)
 	}

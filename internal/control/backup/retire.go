@@ -12,11 +12,12 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/wire"
 )
 
-// leap is how far a recovery sets fences above the highest that is known. Every earlier leap is in
-// the root's floor, so a lost cell could be further ahead only by this many grants of its own.
+// leap is how far a recovery sets fences above the highest that is known, or that a date can give. Every earlier recovery is in
+// the root's floor, so a lost cell could be further ahead only by grants and the steps of vouches.
 const leap = 1 << 35
 
 // RetireCell ends cells with one commit to the root. Only then, and once their survivors have let
@@ -135,6 +136,7 @@ func (s *survey) forwards() (entries []*wire.HomeEntry) {
 // attempt gives a recovery's entries a floor above a fence and all that the root knows, and lists its target among the cells.
 func attempt(root *wire.Map, fence uint64, entries ...*wire.RetiredCell) (*wire.Change, error) {
 	known := max(root.FenceFloor, fence)
+	known = max(known, lease.GenerationStart(known)+lease.DatedFences)
 	if Generation(known+2*leap) != Generation(known) {
 		return nil, refusef("generation %d has no room for another recovery: salvage a backup and restore it", Generation(known))
 	}

@@ -98,7 +98,7 @@ func applyAs(machine Machine, state *Format, proposal *wire.Proposal, index uint
 		dated.SetWallTime(proposal.AtMs)
 	}
 	if fenced, ok := machine.(Fenced); ok {
-		fenced.SetEra(EraOf(proposal.Term))
+		fenced.SetEra(EraOf(proposal.Term), proposal.KnownFence)
 	}
 	return machine.Apply(index, proposal.Command, wantAnswer)
 }

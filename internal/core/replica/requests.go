@@ -29,6 +29,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 	case request.Subscribe:
 		r.server.Subscribe(c, request)
 	case request.Command == nil && request.Query == nil && request.Desired == nil && request.Snapshot == nil:
+		r.knownFence = max(r.knownFence, request.KnownFence)
 		if r.noteAsker(c); request.Vouch {
 			r.vouch(request.ForceVouch)
 		}

@@ -18,6 +18,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && (!r.remembers() || r.allLackCommitted())
 	status.AppliedTerm, status.WentBack = r.appliedTerm, r.evidence.WentBack()
 	status.LastTerm, status.LastIndex = r.log.Last()
+	status.Fence = r.highestFence()
 	sites := slices.Clone(m.VoterSites)
 	for _, learner := range m.Learners {
 		sites = appendNew(sites, m.Site(learner))

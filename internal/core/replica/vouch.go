@@ -13,7 +13,10 @@ const eraShift = 32
 // Fenced is a Machine that hands out numbers which must never repeat.
 type Fenced interface {
 	// SetEra gives that of the next command. If it has risen, commands that were applied before may be missing from the state.
-	SetEra(era uint64)
+	// Those may have brought in numbers from other groups, of which knownFence is the highest that could be found.
+	SetEra(era, knownFence uint64)
+	// HighestFence is at least every number that has been handed out.
+	HighestFence() uint64
 }
 
 // EraOf is the era that a term belongs to.
@@ -38,4 +41,19 @@ func (r *Replica) pledgedTrust() wire.Trust {
 		return wire.Trust_UNPROVEN
 	}
 	return trust
+}
+
+func (r *Replica) highestFence() uint64 {
+	if fenced, ok := r.machine.(Fenced); ok {
+		return fenced.HighestFence()
+	}
+	return 0
+}
+
+// fenceToPass is what the replica was told before a vouch, until its own fences are as high.
+func (r *Replica) fenceToPass() uint64 {
+	if r.knownFence == 0 || r.FleetFormat() < Format070 || r.knownFence <= r.highestFence() {
+		return 0
+	}
+	return r.knownFence
 }

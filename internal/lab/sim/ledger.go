@@ -168,7 +168,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 			l.applyEdit(entry.GetIndex(), proposal.Command)
 		} else {
 			l.state.SetWallTime(proposal.AtMs)
-			l.state.SetEra(replica.EraOf(proposal.Term))
+			l.state.SetEra(replica.EraOf(proposal.Term), proposal.KnownFence)
 			w.model.apply(l, entry.GetIndex(), proposal.Command)
 		}
 	}
