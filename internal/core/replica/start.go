@@ -84,6 +84,7 @@ func (r *Replica) assemble(identity *wire.Identity, now time.Duration) {
 	r.writer = raftlog.NewWriter(r.save)
 	r.detector = detector.New(r.Site, r.writer)
 	r.server = serving.New(served{r}, r.machine)
+	r.server.Panicked = r.ReadPanicked
 	r.sender = replication.NewSender(replicated{r}, r.ChunkBytes)
 	r.inbox = replication.NewInbox(replicated{r}, r.log, r.WriteBytes)
 	r.SetTime(now)

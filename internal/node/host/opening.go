@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/core/cell"
 	"example.com/kestrel/internal/core/replica"
@@ -61,6 +64,7 @@ func (r *runner) open() (*store.Store, error) {
 		Allow:    r.tenant.allow, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: r.exposures, Drained: h.Drained, FleetFormat: h.Format,
 		MachineID: machineID(), LeastWriteBytes: wal.LeastAppendBytes, PaddedBytes: disk.PaddedBytes, DurableMark: h.DurableMarkDir != "",
+		ReadPanicked: r.reportPanics(),
 	}
 	if r.id.IsCell() {
 		r.core, err = cell.New(config, h.now())
@@ -72,6 +76,16 @@ func (r *runner) open() (*store.Store, error) {
 	}
 	r.probation.Begin(r.core)
 	return disk, nil
+}
+
+// reportPanics logs few of them, since a refused read is tried again and again.
+func (r *runner) reportPanics() func(cause any) {
+	seldom := rate.Sometimes{Interval: time.Minute}
+	return func(cause any) {
+		seldom.Do(func() {
+			r.log.Error("a read met a bug, and was refused", "panic", cause, "stack", string(debug.Stack()))
+		})
+	}
 }
 
 // committed returns an entry that the node's maps show the group to have committed.

@@ -114,8 +114,10 @@ func (s *Server) push(changed []string) {
 		}
 		var answer []byte
 		next, news := u.query, false
-		if u.Progress < u.credit {
-			answer, next, news = s.machine.(Followed).Follow(u.query)
+		follow := func() { answer, next, news = s.machine.(Followed).Follow(u.query) }
+		if u.Progress < u.credit && !s.contain(u.Caller, follow) {
+			p.end(u)
+			continue
 		}
 		if !news {
 			if u.owed {

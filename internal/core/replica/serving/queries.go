@@ -55,10 +55,7 @@ type parkedQuery struct {
 func (s *Server) Query(c Caller, request *wire.Request) {
 	q := &s.queries
 	if !request.Stale {
-		s.Read(c, func() {
-			answer, _ := s.query(request.Query)
-			s.answer(c, answer)
-		})
+		s.Read(c, func() { s.answer(c, request.Query, false) })
 		return
 	}
 	if request.Eager {
@@ -67,19 +64,36 @@ func (s *Server) Query(c Caller, request *wire.Request) {
 	s.inTurn(c, func() { s.answerOrPark(c, request) })
 }
 
-// query asks the machine, and counts its work against the cycle.
-func (s *Server) query(query []byte) (answer []byte, news bool) {
-	answer, news = s.machine.Query(query)
+// answer asks the machine, and counts its work against the cycle. It replies unless the caller may wait and there is no news.
+func (s *Server) answer(c Caller, query []byte, mayWait bool) (replied bool) {
+	var answer []byte
+	var news bool
+	if !s.contain(c, func() { answer, news = s.machine.Query(query) }) {
+		return true
+	}
 	if laborious, ok := s.machine.(Laborious); ok {
 		s.turns.spent += laborious.TakeEffort()
 	}
-	return answer, news
-}
-
-// answer sends what query returned.
-func (s *Server) answer(c Caller, answer []byte) {
+	if mayWait && !news {
+		return false
+	}
 	s.replica.Reply(c, wire.Reply_OK, answer)
 	s.recycle(answer)
+	return true
+}
+
+// contain refuses the caller if a read of the machine panics. A read changes no replicated state, so the replica can go on.
+func (s *Server) contain(c Caller, read func()) (returned bool) {
+	if s.Panicked != nil {
+		defer func() {
+			if cause := recover(); cause != nil {
+				s.Panicked(cause)
+				s.replica.Reply(c, wire.Reply_UNAVAILABLE, nil)
+			}
+		}()
+	}
+	read()
+	return true
 }
 
 func (s *Server) recycle(answer []byte) {
@@ -90,10 +104,8 @@ func (s *Server) recycle(answer []byte) {
 
 func (s *Server) answerOrPark(c Caller, request *wire.Request) {
 	q := &s.queries
-	answer, news := s.query(request.Query)
 	switch {
-	case news || request.WaitMs == 0:
-		s.answer(c, answer)
+	case s.answer(c, request.Query, request.WaitMs > 0):
 	case q.parkedCount >= maxWaitingQueries:
 		s.replica.Reply(c, wire.Reply_BUSY, nil)
 	default:
@@ -213,11 +225,7 @@ func (s *Server) Answer(midBatch bool) {
 				s.inTurn(p.Caller, func() { s.answerOrPark(p.Caller, request) })
 				return true
 			}
-			answer, news := s.query(p.query)
-			if news {
-				s.answer(p.Caller, answer)
-			}
-			return news
+			return s.answer(p.Caller, p.query, true)
 		})
 	}
 }
@@ -278,8 +286,7 @@ func (s *Server) Tick(ownDelay time.Duration) {
 			if leaving {
 				s.replica.Reply(p.Caller, wire.Reply_UNAVAILABLE, nil)
 			} else if due(p) {
-				answer, _ := s.query(p.query)
-				s.answer(p.Caller, answer)
+				s.answer(p.Caller, p.query, false)
 			}
 			return due(p)
 		})

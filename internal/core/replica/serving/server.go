@@ -85,6 +85,9 @@ type Recycling interface {
 
 // Server has the queries and the subscriptions that wait at one replica.
 type Server struct {
+	// Panicked, if set, is told of a panic in a read, which then costs only that request.
+	Panicked func(cause any)
+
 	replica Replica
 	machine Machine
 	now     time.Duration

@@ -113,3 +113,18 @@ func TestPushesKeepToTheirCreditAndWaitForTheLink(t *testing.T) {
 	r.apply(6)
 	require.Equal(t, []byte{2, 3, 4, 5, 6}, r.pushed)
 }
+
+func TestAPanicInAReadCostsOnlyThatRequest(t *testing.T) {
+	r, panics := newRig(), 0
+	r.server.Panicked = func(any) { panics++ }
+	// The rig reads a query's first byte.
+	fatal := []byte{}
+	r.server.Query(Caller{ID: 1}, &wire.Request{Query: fatal, Stale: true, WaitMs: 100})
+	r.server.Subscribe(Caller{ID: 2}, &wire.Request{Query: fatal, Credit: 10})
+	r.server.Query(Caller{ID: 3}, &wire.Request{Query: fatal})
+	r.server.Confirm(r.read(4), 2)
+	r.apply(2)
+	r.apply(3)
+	require.Equal(t, []string{"1 UNAVAILABLE []", "2 UNAVAILABLE []", "3 UNAVAILABLE []", "4 OK [2]"}, r.replies)
+	require.Equal(t, 3, panics)
+}
