@@ -75,8 +75,9 @@ func startingCursor(feed iter.Seq2[client.FeedBatch, error], giveUp time.Time) (
 		if err != nil {
 			return nil, err
 		}
+		// A home without a position gets a snapshot once it can be read. The backup itself refuses, unless that home is only closed.
 		if len(batch.Unreachable) > 0 && time.Now().After(giveUp) {
-			return nil, fmt.Errorf("%w: home %s cannot be read", client.ErrRefused, batch.Unreachable[0])
+			break
 		}
 		// A home that has just been added must begin its snapshot again, or the rest of that would replace all the backup has of it.
 		if batch.Kind != client.FeedSnapshot {

@@ -126,11 +126,28 @@ func TestAHomeWithoutARegionNeedsOneNamed(t *testing.T) {
 	start(t, 1, 1, 1).Expect(2, "does not say which region home later was in", "restore", file, "--generation", "1", "--dry-run")
 }
 
-func TestAFollowedBackupStillCannotBeginWhileAHomeIsClosed(t *testing.T) {
+func TestAFollowedBackupTakesUpAHomeThatWasClosedAtItsStart(t *testing.T) {
 	t.Parallel()
 	o := start(t, 1)
 	lost := &kestrelv1.BackupSummary{Homes: []*kestrelv1.BackupHome{{Name: "lost", Region: "r0", Lost: true}}}
 	o.Expect(0, "Closed until", "restore", save(t, lost, &kestrelv1.BackupPage{Home: "lost"}), "--generation", "1")
 	o.Expect(0, "saved", "backup", filepath.Join(t.TempDir(), "plain"))
-	o.Expect(4, "home lost cannot be read", "backup", filepath.Join(t.TempDir(), "followed"), "--follow")
+	file := filepath.Join(t.TempDir(), "followed")
+	follower := o.Command("backup", file, "--follow")
+	require.NoError(t, follower.Start())
+	o.await("the backup", func() bool {
+		_, err := os.Stat(file)
+		return err == nil
+	})
+	o.Expect(0, "", "admin", "open-home", "lost")
+	o.put(o.session(client.Controller{Name: "owner"}), "lost/key", []byte("once it is open"))
+	o.await("the write to be saved", func() bool {
+		saved, _ := os.ReadFile(file + backupfile.ChangesSuffix)
+		return bytes.Contains(saved, []byte("once it is open"))
+	})
+	require.NoError(t, follower.Process.Kill())
+	require.ErrorContains(t, follower.Wait(), "killed")
+	next := start(t, 1)
+	next.Expect(0, "restored 1 record", "restore", file, "--generation", "2")
+	next.Expect(0, "once it is open", "get", "lost/key")
 }
