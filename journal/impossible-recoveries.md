@@ -52,11 +52,37 @@ The two histories of [the crashed disk](#a-crashed-disk-that-nobody-can-prove) s
 `media/vouch-accepts-recent-image` is the second, and its control the first.
 
 In the first an owner's lease goes on. So it does in the second, although the lost entries may have ended it, and it writes again under a fence that is older than a lost grant's.
-Only ending every lease at every vouch would avoid that. We kept the leases, since a true vouch promises to lose nothing.
+The lost entries may have ended any lease, so only ending all of them at every vouch would avoid that. We tried it, by withdrawing each held record as an era begins.
+`TestAnOperatorsWordRevivesABareMajority` then failed: since 0.4.0 an owner writes on after a true vouch. No design can have both, and we kept what holds for a true word.
 
-[New fences can be kept above the lost ones](bugs/vouch-accepts-recent-image.md), because the first history does not mind a gap. That fails if the image is from before an earlier vouch of which no present voter has heard.
-Both recoveries then have the same input, and so the same fences, [as two restores would](fences-across-restores.md).
-It also fails if the lost entries raised the fences themselves, as a home does that arrives from a cell with higher ones (`media/wrong-vouch-after-move-lowers-fence`, found by an independent model-run test).
-No fixed step covers that, since the other cell may have taken any number of them, and it need not be reachable. A counter for each home would. It was not built: moves, backups, feeds and recoveries all rest on the cell's one counter.
+[New fences can be kept above the lost ones](bugs/wrong-vouch-after-move-lowers-fence.md), because the first history does not mind a gap.
 
 **Limit:** all of this needs a word that is false. Without one the group waits, and with [durable marks](durable-marks.md) nobody is asked.
+
+## Fences after a leap that left no trace
+
+A restore whose ledger is right must pass every fence of the cluster before it, whatever the clocks say. So it starts at least S above that cluster's start, where S bounds all that a cluster may use.
+Restore one backup n times within a minute, with a right ledger: the last cluster is at least (n - 1) S above the first. Then restore it with a copy of the ledger from before the first.
+Its inputs are the first restore's, but for a minute on the clock. To be higher even for n = 2, fences must rise by S a minute. With S = 2^44 and fences below 2^53, that lasts under nine hours.
+
+A smaller S does not help, since n can grow: any rate that lasts a century is outrun by enough leaps in a row. Leaps could be made to wait for the date, but a clock that was once ahead would then bar every later restore.
+And if the clock may be wrong too, the inputs are the same, and so are the fences. Vouches are like restores, with S = 2^26 and an old image for the old ledger.
+
+**Limit:** this shows that some histories must fail, and not which. A design with smaller steps would cover more of them. Ours cannot shrink, since released versions give a generation its meaning.
+The reviewer below wrote this argument, and nobody else has checked it.
+
+## A review
+
+This is a model-made review, by a model that wrote none of the arguments in the table. It looked for a design that tells each pair of histories apart, or that serves both.
+
+| Argument | What was tried against it | Verdict |
+|---|---|---|
+| A split during a change | Changing one voter at a time. Four or six voters split evenly, so neither side serves then either | Holds |
+| A crashed disk | Writes to four of five, or a witness: both stop a bare majority. The disk's last date: the image can be a moment old. An earlier answer of A or B: they are away | Holds, if D and E are cut off for as long in the first history as in the second |
+| A whole old membership | A lease from the parent, or a limit on a disk's age. Both stop the first history, in which the power can be off for as long | Holds |
+| A voter restored with its memory | Taking a jump of the clock or a broken connection for a restore. A pause gives both. `media/restored-memory-votes` copies files, which their inodes would betray, but a real image keeps those | Holds without help from outside the image. A hypervisor's generation ID would fix it where there is one, so it is not impossible there |
+| A wrong vouch loses writes and revives leases | Refusing the vouch, which also refuses the true one. Ending all leases | Holds for writes. For leases it holds only as long as a true vouch keeps them |
+| A wrong vouch lowers fences, since two vouches have the same input | The date is an input too, and so are the other cells | **Refuted**, and [fixed](bugs/wrong-vouch-after-move-lowers-fence.md) but for the section above |
+| [A retired cell starts cut off](retiring-cells.md#stopped-voters-that-start-cut-off) | Letting clients carry the news. One that has been behind the cut all along has none | Holds |
+| [A second founding](founding-on-named-disks.md#what-stops-a-second-founding) | A ticket that is used once: a copy of the folder has it too. One that expires: that narrows the time, and needs a date. The first founding must succeed without the other sites, from the same files | Holds |
+| [A machine from before growth](bugs/machine-from-before-growth-serves.md) | Making every single site whose disk is from before 0.6.0, and has no mark, wait for one vouch | **Not impossible.** That is safe. But the same bytes are a single site that is upgraded by a reboot, which must open by itself (`TestReleasedFolderOpens`). And a whole image also has the old program, which no fix reaches |

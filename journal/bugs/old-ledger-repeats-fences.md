@@ -9,9 +9,9 @@ Found by the developers, as what was left of [an earlier bug](copied-backup-repe
 **Fix.** The 44 bits below it have room. A restore starts 4,096 fences into its generation for each second since 2026, which lasts until 2060. A repeat of the last generation then starts above the earlier cluster's fences.
 That also covers backups of 0.4.0, which have no ledger.
 
-**Still open.** It does not help if the ledger lacks two restores, if a date is wrong, or if the earlier cluster outran the date: by over 4,096 grants a second in one cell, a recovery (97 days' worth) or a vouch (hours).
-Fences that follow only the date would fall after one restore with a wrong clock, and below those of clusters in high generations. With no survivor and no trusted clock nothing can know, so the promises still assume an unused generation.
+**Still open.** It does not help if the ledger lacks two restores, if a date is wrong, or if the earlier cluster outran the date: by over 4,096 grants a second in one cell, a recovery or a vouch (hours).
+A rule that covered two lost restores [would need a right date even when the ledger is right](../impossible-recoveries.md#fences-after-a-leap-that-left-no-trace), so the promises still assume an unused generation.
 
-**Cost.** Each year after 2026 takes about four of a restored generation's 512 recoveries.
+**Cost.** The dates take the first quarter of each generation, and so 128 of its 512 recoveries.
 
 **Test.** `TestFencesRiseEvenIfAnOldLedgerLetsTheLastGenerationRepeat`. `TestALedgerThatLacksTwoRestoresStillLetsFencesFall` shows what is left.

@@ -7,6 +7,6 @@
 - **The step** allows for 67 million lost grants. A recovery without a survivor leaps 2^35, which stays above 511 such steps.
 - **Cost:** fences jump after every vouch, a true one too. They do so from format 7 on.
 - **Still open:** the write is lost, which [no design avoids](../impossible-recoveries.md#a-wrong-vouch). And a lease that only the lost entries had ended is valid again.
-  That is a choice: ending every lease at every vouch would avoid it, at the cost of all leases after a true one.
-- **Also open:** fences can still fall if the lost entries hold another vouch, or the arrival of a home with higher fences.
+  Only ending every lease at every vouch would avoid it, which [we tried and undid](../impossible-recoveries.md#a-wrong-vouch).
+- **Later:** the step was too small if the lost entries held another leap. [That has its own fix](wrong-vouch-after-move-lowers-fence.md).
 - **Tests:** `cases/media/wrong-vouch-repeats-fence`, `TestEachEraRaisesTheFencesOnce`, `TestAVouchCountsOnlyInANewEraAndNeedsForceAgainstASuspicion`.
