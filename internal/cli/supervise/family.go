@@ -22,16 +22,22 @@ type family struct {
 	// program is the child whose status is kept, and group its process group while that has members.
 	program, group int
 	status         *syscall.WaitStatus
+	census         census
+	// meanwhile is called again and again during work that grows with the family.
+	meanwhile func()
 }
 
 // adopt returns the family of the children that this process starts from now on.
 func adopt() *family {
 	adoptOrphans()
-	return &family{spared: childFinder()(os.Getpid())}
+	nothing := func() {}
+	return &family{spared: childFinder(nothing)(os.Getpid()), meanwhile: nothing}
 }
 
 // members yields the family, parents first.
-func (f *family) members() iter.Seq[int] { return descendants(os.Getpid(), f.spared, childFinder()) }
+func (f *family) members() iter.Seq[int] {
+	return descendants(os.Getpid(), f.spared, childFinder(f.meanwhile))
+}
 
 // descendants yields each process as soon as it is found, before it looks for any other.
 func descendants(root int, spared []int, children func(parent int) []int) iter.Seq[int] {
@@ -55,6 +61,7 @@ func (f *family) signal(signal syscall.Signal) {
 	members := slices.Collect(f.members())
 	f.signalGroup(signal)
 	for _, pid := range members {
+		f.meanwhile()
 		if group, err := syscall.Getpgid(pid); err == nil && group != f.group {
 			_ = syscall.Kill(pid, signal)
 		}
@@ -71,12 +78,18 @@ func (f *family) pause() map[int]bool {
 		for pid := range f.members() {
 			if !paused[pid] {
 				paused[pid] = true
-				more = syscall.Kill(pid, syscall.SIGSTOP) == nil || more
-				_ = syscall.Kill(-pid, syscall.SIGSTOP)
+				more = pauseWithGroup(pid) || more
 			}
 		}
 	}
 	return paused
+}
+
+// pauseWithGroup stops a process and any group that it leads, and reports whether the process got the signal.
+func pauseWithGroup(pid int) bool {
+	err := syscall.Kill(pid, syscall.SIGSTOP)
+	_ = syscall.Kill(-pid, syscall.SIGSTOP)
+	return err == nil
 }
 
 func (f *family) signalGroup(signal syscall.Signal) {
@@ -89,6 +102,7 @@ func (f *family) signalGroup(signal syscall.Signal) {
 // reap collects the children that have ended, and reports whether the family is gone.
 func (f *family) reap() (empty bool) {
 	for {
+		f.meanwhile()
 		var status syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
 		switch {

@@ -3,7 +3,6 @@ package supervise
 import (
 	"context"
 	"encoding/gob"
-	"io"
 	"math"
 	"os"
 	"os/exec"
@@ -47,6 +46,7 @@ func NotifyContext(ctx context.Context, signals ...os.Signal) (context.Context, 
 type guard struct {
 	*family
 	argv, environment []string
+	orders            *mailbox
 	outcomes          *os.File
 	// until is when the program must be paused, and killAt, once it is stopping, when it is killed.
 	until, killAt             time.Duration
@@ -85,9 +85,10 @@ func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) err
 	defer restore()
 	// The kernel repeats no signal that is ignored.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGCONT)
-	g := &guard{family: adopt(), outcomes: to, pins: pins{}, wakeAfter: newAlarm(syscall.SIGCONT), dieAfter: newAlarm(syscall.SIGKILL)}
-	g.run(readOrders(from))
-	g.dieAfter(0)
+	g := &guard{family: adopt(), orders: readOrders(from), outcomes: to, pins: pins{}, wakeAfter: newAlarm(syscall.SIGCONT), dieAfter: newAlarm(syscall.SIGKILL)}
+	g.meanwhile = g.keepTime
+	g.run()
+	g.brake()
 	g.killAll()
 	result := outcome{Failure: g.failure}
 	if g.status != nil {
@@ -98,24 +99,9 @@ func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) err
 	return nil
 }
 
-// readOrders closes its channel when the holder has died.
-func readOrders(from io.Reader) <-chan order {
-	orders := make(chan order)
-	go func() {
-		defer close(orders)
-		for decoder := gob.NewDecoder(from); ; {
-			var o order
-			if decoder.Decode(&o) != nil {
-				return
-			}
-			orders <- o
-		}
-	}()
-	return orders
-}
-
 // run returns when whatever is left of the program is to be killed.
-func (g *guard) run(orders <-chan order) {
+func (g *guard) run() {
+	arrived := g.orders.arrived
 	deaths, leftPaused := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(deaths, syscall.SIGCHLD)
 	signal.Notify(leftPaused, resumeSignal)
@@ -128,14 +114,15 @@ func (g *guard) run(orders <-chan order) {
 			wait = sweepInterval
 		}
 		select {
-		case o, holderLives := <-orders:
+		case _, holderLives := <-arrived:
+			if !g.obey(g.orders.latest()) {
+				return
+			}
 			if !holderLives {
 				// Nobody renews the lease, so the grace is what is left of it.
-				orders = nil
+				arrived = nil
 				g.stop()
-				g.killAt = min(g.killAt, g.until)
-			} else if !g.obey(o) {
-				return
+				g.killAt = min(g.killAt, now()+g.timeLeft())
 			}
 		case <-leftPaused:
 			g.paused = g.started
@@ -153,9 +140,6 @@ func (g *guard) obey(o order) bool {
 	if o.Argv != nil {
 		g.argv, g.environment = o.Argv, o.Environment
 	}
-	if o.Until != 0 {
-		g.until = o.Until - haltLead
-	}
 	if o.Stop {
 		g.stop()
 	}
@@ -172,14 +156,10 @@ func (g *guard) stop() {
 
 // step brings the program in line with the clock, and reports whether it may live on.
 func (g *guard) step() bool {
-	left := g.until - now()
-	mayRun := left > 0
-	if mayRun {
-		g.setAlarms(left)
-	}
 	if !g.started {
-		return !g.stopping && (g.argv == nil || !mayRun || g.start())
+		return !g.stopping && (g.argv == nil || g.timeLeft() <= 0 || g.start())
 	}
+	g.keepTime()
 	empty := g.reap()
 	if g.status != nil {
 		// A script ends at once on SIGTERM, which a service manager may send it before the holder has
@@ -189,13 +169,32 @@ func (g *guard) step() bool {
 	switch {
 	case empty, g.stopping && now() >= g.killAt:
 		return false
-	case !mayRun:
+	case g.timeLeft() <= 0:
 		g.halt()
 	default:
 		g.letRun()
 	}
-	g.paused = !mayRun
 	return true
+}
+
+// timeLeft is for how long the program may run, by the holder's latest word.
+func (g *guard) timeLeft() time.Duration {
+	if until := g.orders.latest().Until; until != 0 {
+		g.until = until - haltLead
+	}
+	return g.until - now()
+}
+
+// keepTime pauses a running program whose time is up, and otherwise shows the kernel that the guard is not frozen.
+// Any work that grows with the family calls it as it goes, since that may outlast a lease.
+func (g *guard) keepTime() {
+	switch left := g.timeLeft(); {
+	case g.paused || !g.started:
+	case left > 0:
+		g.setAlarms(left)
+	default:
+		g.brake()
+	}
 }
 
 // setAlarms covers a guard that takes no further step, while its program has so much time left.
@@ -205,10 +204,17 @@ func (g *guard) setAlarms(left time.Duration) {
 	g.dieAfter(max(left, frozenAfter))
 }
 
-func (g *guard) halt() {
-	// To find a large family on a busy machine may take longer than frozenAfter.
+// brake pauses the members that can be found at once.
+func (g *guard) brake() {
+	g.paused = true
 	g.signalGroup(syscall.SIGSTOP)
+	// To find a large family on a busy machine may take longer than frozenAfter.
 	g.dieAfter(0)
+	g.census.pause(g.group)
+}
+
+func (g *guard) halt() {
+	g.brake()
 	for pid := range g.pause() {
 		if !g.pins[pid] && isGuard(pid) {
 			// An inner hold's guard does nothing but keep its own program in line, and dies if it is frozen.
@@ -220,20 +226,25 @@ func (g *guard) halt() {
 }
 
 func (g *guard) letRun() {
-	g.pins.unpin()
-	if g.paused {
-		g.unsettled, g.settledAt = g.resume(), now()+settleTime
+	wasPaused := g.paused
+	g.paused = false
+	g.keepTime()
+	g.pins.unpin(g.meanwhile)
+	if wasPaused {
+		g.unsettled = g.resume()
+		g.settledAt = now() + settleTime
 	} else if now() < g.settledAt {
-		g.unsettled = resumeAgain(g.unsettled)
+		g.unsettled = g.resumeAgain(g.unsettled)
 	}
 }
 
 func (g *guard) start() bool {
+	g.setAlarms(max(g.timeLeft(), time.Millisecond))
 	command := exec.Command(g.argv[0], g.argv[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	command.Env = append(os.Environ(), g.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := startTied(command, g.outcomes); err != nil {
+	if err := startTied(command, g.outcomes, &g.census); err != nil {
 		g.failure = err.Error()
 		return false
 	}

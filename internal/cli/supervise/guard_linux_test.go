@@ -35,7 +35,7 @@ func TestAPinnedProcessTakesItsSignalsOnlyWhenItIsLetGo(t *testing.T) {
 	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
 	_, stopped := interceptedSignal(pid)
 	require.True(t, stopped)
-	pinned.unpin()
+	pinned.unpin(func() {})
 	require.Empty(t, pinned)
 	require.EqualError(t, command.Wait(), "exit status 7")
 }
@@ -53,7 +53,8 @@ func guarding(t *testing.T) (g *guard, stepUntil func(func() bool)) {
 	runtime.LockOSThread()
 	t.Cleanup(runtime.UnlockOSThread)
 	never := func(time.Duration) {}
-	g = &guard{family: adopt(), pins: pins{}, started: true, until: now() + time.Hour, wakeAfter: never, dieAfter: never}
+	g = &guard{family: adopt(), orders: &mailbox{}, pins: pins{}, started: true, until: now() + time.Hour, wakeAfter: never, dieAfter: never}
+	g.meanwhile = g.keepTime
 	t.Cleanup(g.killAll)
 	return g, func(done func() bool) {
 		t.Helper()

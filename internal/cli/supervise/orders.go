@@ -1,10 +1,14 @@
 package supervise
 
 import (
+	"cmp"
+	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,6 +28,51 @@ type order struct {
 	Until time.Duration
 	// Stop ends the program with a grace, and Kill without.
 	Stop, Kill bool
+}
+
+// mailbox merges the holder's orders, so that none waits behind stale ones, however slow its steps are.
+type mailbox struct {
+	// arrived tells of orders, and is closed when the holder has died.
+	arrived chan struct{}
+	mu      sync.Mutex
+	merged  order
+}
+
+func readOrders(from io.Reader) *mailbox {
+	m := &mailbox{arrived: make(chan struct{}, 1)}
+	go func() {
+		defer close(m.arrived)
+		for decoder := gob.NewDecoder(from); ; {
+			var o order
+			if decoder.Decode(&o) != nil {
+				return
+			}
+			m.put(o)
+		}
+	}()
+	return m
+}
+
+func (m *mailbox) put(o order) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if o.Argv != nil {
+		m.merged.Argv, m.merged.Environment = o.Argv, o.Environment
+	}
+	m.merged.Until = cmp.Or(o.Until, m.merged.Until)
+	m.merged.Stop = m.merged.Stop || o.Stop
+	m.merged.Kill = m.merged.Kill || o.Kill
+	select {
+	case m.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// latest is the sum of all orders so far. To obey it again changes nothing.
+func (m *mailbox) latest() order {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.merged
 }
 
 // outcome is the guard's last word: nothing is left of the program.

@@ -28,8 +28,9 @@ func (p pins) pin(pid int) {
 }
 
 // unpin must be repeated while any are left: a thread that waits in the kernel cannot be let go before it has stopped.
-func (p pins) unpin() {
+func (p pins) unpin(meanwhile func()) {
 	for thread := range p {
+		meanwhile()
 		if signal, stopped := interceptedSignal(thread); stopped {
 			trace(unix.PTRACE_DETACH, thread, signal)
 			delete(p, thread)

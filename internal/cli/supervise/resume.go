@@ -18,7 +18,7 @@ type resumption struct {
 }
 
 func (f *family) resumable() (r resumption) {
-	self, find := os.Getpid(), childFinder()
+	self, find := os.Getpid(), childFinder(f.meanwhile)
 	r.members = slices.Collect(descendants(self, f.spared, func(parent int) []int {
 		children := find(parent)
 		switch {
@@ -36,29 +36,39 @@ func (f *family) resumable() (r resumption) {
 
 // resume undoes pause, and returns the members that have children. Those come after their children, because a wrapper
 // such as su stops itself when it finds its child stopped.
-func (f *family) resume() (parents []int) {
-	r := f.resumable()
+func (g *guard) resume() (parents []int) {
+	r := g.resumable()
 	for _, pid := range slices.Backward(r.members) {
-		_ = syscall.Kill(pid, syscall.SIGCONT)
+		g.wake(pid, syscall.SIGCONT)
 	}
-	f.signalGroup(syscall.SIGCONT)
+	if !g.paused {
+		g.signalGroup(syscall.SIGCONT)
+	}
 	for _, pid := range r.guards {
-		_ = syscall.Kill(pid, resumeSignal)
+		g.wake(pid, resumeSignal)
 	}
 	return r.parents
 }
 
+// wake sends a signal that lets a process run, unless the time has run out since the resume began.
+func (g *guard) wake(pid int, signal syscall.Signal) {
+	if g.keepTime(); !g.paused {
+		_ = syscall.Kill(pid, signal)
+	}
+}
+
 // resumeAgain continues those of resume's parents that have stopped since, and returns those that are still there.
 // A wrapper that saw its child stop in the moment before it was paused itself acts on that only afterwards.
-func resumeAgain(parents []int) (left []int) {
+func (g *guard) resumeAgain(parents []int) (left []int) {
 	for _, pid := range parents {
+		g.keepTime()
 		status, err := (&process.Process{Pid: int32(pid)}).Status()
 		if err != nil {
 			continue
 		}
 		left = append(left, pid)
 		if slices.Contains(status, process.Stop) {
-			_ = syscall.Kill(pid, syscall.SIGCONT)
+			g.wake(pid, syscall.SIGCONT)
 		}
 	}
 	return left

@@ -3,7 +3,6 @@ package supervise
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -17,15 +16,16 @@ func executable() (string, error) { return "/proc/self/exe", nil }
 func adoptOrphans() { _ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
 // childFinder asks the kernel for each process's children if it can, which takes no longer on a
-// machine with many processes.
-func childFinder() func(parent int) []int {
+// machine with many processes. It calls meanwhile for each thread.
+func childFinder(meanwhile func()) func(parent int) []int {
 	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
 		return scanProcesses()
 	}
 	return func(parent int) (children []int) {
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
-		for _, list := range lists {
-			text, _ := os.ReadFile(list)
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", parent))
+		for _, thread := range threads {
+			meanwhile()
+			text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", parent, thread.Name()))
 			for field := range strings.FieldsSeq(string(text)) {
 				if pid, err := strconv.Atoi(field); err == nil {
 					children = append(children, pid)

@@ -22,16 +22,21 @@ type pins map[int]bool
 
 func (pins) pin(int) {}
 
-func (pins) unpin() {}
+func (pins) unpin(func()) {}
 
-func childFinder() func(parent int) []int { return scanProcesses() }
+// census is not needed outside Linux, where a search takes no longer for threads.
+type census struct{}
+
+func (*census) pause(int) {}
+
+func childFinder(func()) func(parent int) []int { return scanProcesses() }
 
 // tie must stay open for as long as this process lives.
 var tie *os.File
 
 // startTied starts a command whose process group is killed when this process dies. The holder hears of
 // that death, by the end of the outcomes, only afterwards.
-func startTied(command *exec.Cmd, outcomes *os.File) (err error) {
+func startTied(command *exec.Cmd, outcomes *os.File, _ *census) (err error) {
 	tie, err = startWatched(command, outcomes)
 	return err
 }

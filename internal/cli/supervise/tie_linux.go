@@ -33,11 +33,12 @@ func (t *tie) aim(group int) {
 }
 
 // startTied starts a command that leads a process group. It ties that, and from then on the groups that its descendants make.
-func startTied(command *exec.Cmd, _ *os.File) error {
+func startTied(command *exec.Cmd, _ *os.File, members *census) error {
 	var first tie
 	if err := first.open(); err != nil {
 		return err
 	}
+	members.take()
 	// This covers the moment before the pipe is set.
 	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	if err := command.Start(); err != nil {
@@ -46,13 +47,13 @@ func startTied(command *exec.Cmd, _ *os.File) error {
 	first.aim(command.Process.Pid)
 	go func() {
 		for ties := map[int]tie{command.Process.Pid: first}; ; time.Sleep(tiePeriod) {
-			tieGroups(ties)
+			tieGroups(ties, members.take())
 		}
 	}()
 	return nil
 }
 
-func tieGroups(ties map[int]tie) {
+func tieGroups(ties map[int]tie, members []int) {
 	for group, t := range ties {
 		// The kernel knows the group by more than its number, so the signal reaches no later one.
 		if errors.Is(syscall.Kill(-group, 0), syscall.ESRCH) {
@@ -60,7 +61,7 @@ func tieGroups(ties map[int]tie) {
 			delete(ties, group)
 		}
 	}
-	for pid := range descendants(os.Getpid(), nil, childFinder()) {
+	for _, pid := range members {
 		t, tied := ties[pid]
 		if group, _ := syscall.Getpgid(pid); group != pid || tied || len(ties) >= mostTies {
 			continue
