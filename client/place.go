@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/shared/handover"
@@ -26,8 +27,8 @@ const (
 	placeWidest = 1024
 	// A home is passed over once so many of its hosts were refused without word of which others would be.
 	placeRefusals = 8
-	// An attempt gives way to other homes after placePatience. Each that does so doubles it, since all may be as slow.
-	placePatience = limits.RequestTimeout / 3
+	// Once an attempt has taken this share of the call's time, or of the default timeout, other homes are tried beside it.
+	placeShare = 3
 )
 
 // Place finds a host that matches a query and has enough left, and does [Session.Reserve] there. With an order it
@@ -42,8 +43,27 @@ func (s *Session) Place(ctx context.Context, q Query, amounts map[string]int64, 
 	}
 	ctx, cancel := s.client.bound(ctx)
 	defer cancel()
-	reserve := func(ctx context.Context, host Host) (*Lease, error) { return s.Reserve(ctx, host, amounts, value) }
+	disclose := firstOnly((*Lease).disclose)
+	reserve := func(ctx context.Context, host Host) (*Lease, error) {
+		return s.reserve(ctx, host, amounts, value, disclose)
+	}
 	return newPlacing(q, s.client.Search, reserve).run(ctx)
+}
+
+// firstOnly lets the controller hear of only one of the attempts that run side by side.
+func firstOnly(disclose func(*Lease) error) func(*Lease) error {
+	var mu sync.Mutex
+	var placed bool
+	return func(lease *Lease) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if placed {
+			return failf(ErrRefused, "another host has taken the work")
+		}
+		err := disclose(lease)
+		placed = err == nil
+		return err
+	}
 }
 
 type (
@@ -68,13 +88,55 @@ type placing struct {
 	refusal  error
 	made     attempts
 	patience time.Duration
+	// slow has the homes whose attempts have outlasted the patience and still run. Each ends in late, unless the call has returned.
+	slow     map[string]bool
+	late     chan placement
+	returned chan struct{}
+	// finish ends all searches and attempts.
+	finish context.CancelFunc
+}
+
+// placement is the end of one attempt.
+type placement struct {
+	host  Host
+	home  string
+	lease *Lease
+	err   error
 }
 
 func newPlacing(q Query, search searchFunc, reserve reserveFunc) *placing {
-	return &placing{query: q, search: search, reserve: reserve, full: map[string]bool{}, refused: map[string]bool{}, refusals: map[string]int{}, patience: placePatience}
+	return &placing{
+		query: q, search: search, reserve: reserve, late: make(chan placement), returned: make(chan struct{}),
+		full: map[string]bool{}, refused: map[string]bool{}, refusals: map[string]int{}, slow: map[string]bool{},
+	}
 }
 
 func (p *placing) run(ctx context.Context) (Host, *Lease, error) {
+	p.patience = limits.RequestTimeout / placeShare
+	if deadline, ok := ctx.Deadline(); ok {
+		p.patience = min(p.patience, time.Until(deadline)/placeShare)
+	}
+	ctx, p.finish = context.WithCancel(ctx)
+	defer p.finish()
+	defer close(p.returned)
+	for {
+		host, lease, err := p.seek(ctx)
+		if lease != nil || len(p.slow) == 0 {
+			return host, lease, err
+		}
+		late := <-p.late
+		if late.lease != nil {
+			return late.host, late.lease, nil
+		}
+		delete(p.slow, late.home)
+		if err := p.note(ctx, late); err != nil {
+			p.refusal = err
+		}
+	}
+}
+
+// seek tries the hosts of all homes but the slow ones.
+func (p *placing) seek(ctx context.Context) (Host, *Lease, error) {
 	for lastFound := time.Now(); ; {
 		query := p.nextQuery()
 		answer, err := p.search(ctx, query)
@@ -119,6 +181,7 @@ func (p *placing) run(ctx context.Context) (Host, *Lease, error) {
 // nextQuery leaves out the homes that are passed over, and any others given, and asks for enough hosts to get past those that were tried.
 func (p *placing) nextQuery(homes ...string) Query {
 	q := p.query
+	homes = slices.AppendSeq(homes, maps.Keys(p.slow))
 	for home, refusals := range p.refusals {
 		if refusals >= placeRefusals {
 			homes = append(homes, home)
@@ -144,7 +207,7 @@ func (p *placing) nextQuery(homes ...string) Query {
 
 func (p *placing) passesOver(host Host) bool {
 	home, _ := host.Label(reservation.HomeLabel)
-	return p.refused[host.ID] || p.refusals[home] >= placeRefusals || p.isClosed(reservation.HostPrefix(home, host.ID))
+	return p.refused[host.ID] || p.slow[home] || p.refusals[home] >= placeRefusals || p.isClosed(reservation.HostPrefix(home, host.ID))
 }
 
 func (p *placing) isClosed(keys string) bool {
@@ -157,39 +220,57 @@ func (p *placing) try(ctx context.Context, host Host) (*Lease, error) {
 		return nil, nil
 	}
 	home, _ := host.Label(reservation.HomeLabel)
-	attempt, giveWay := context.WithCancel(ctx)
-	defer giveWay()
-	// A home that is only slow keeps all the time, unless another has room.
+	ended, overtaken := make(chan placement, 1), make(chan struct{})
+	go func() {
+		lease, err := p.reserve(ctx, host)
+		if lease != nil {
+			p.finish()
+		}
+		ended <- placement{host, home, lease, err}
+	}()
 	elsewhere := p.nextQuery(home)
 	overdue := time.AfterFunc(p.patience, func() {
-		if answer, err := p.search(attempt, elsewhere); err == nil && len(answer.Hosts) > 0 {
-			giveWay()
+		if answer, err := p.search(ctx, elsewhere); err == nil && len(answer.Hosts) > 0 {
+			close(overtaken)
 		}
 	})
 	defer overdue.Stop()
-	switch lease, err := p.reserve(attempt, host); {
-	case err == nil:
-		return lease, nil
-	case errors.Is(err, ErrHeld):
-		p.full[host.ID] = true
-	case ctx.Err() != nil || !mayDifferByHost(err):
-		return nil, p.made.outcome(err)
+	select {
+	case end := <-ended:
+		return end.lease, p.note(ctx, end)
+	case <-overtaken:
+	}
+	// The attempt goes on, since all homes may be as slow.
+	p.slow[home] = true
+	go func() {
+		select {
+		case p.late <- <-ended:
+		case <-p.returned:
+		}
+	}()
+	return nil, nil
+}
+
+// note learns from the end of an attempt, and returns an error if no other host would do better.
+func (p *placing) note(ctx context.Context, end placement) error {
+	switch {
+	case end.err == nil:
+	case errors.Is(end.err, ErrHeld):
+		p.full[end.host.ID] = true
+	case ctx.Err() != nil || !mayDifferByHost(end.err):
+		return p.made.outcome(end.err)
 	default:
-		p.refusal, p.refused[host.ID] = p.made.outcome(err), true
-		if refusal := (prefixError{}); errors.As(err, &refusal) {
+		p.refusal, p.refused[end.host.ID] = p.made.outcome(end.err), true
+		if refusal := (prefixError{}); errors.As(end.err, &refusal) {
 			p.closed = append(p.closed, refusal.prefix)
 		} else {
-			p.refusals[home]++
+			p.refusals[end.home]++
 		}
-		if p.isClosed(reservation.HomePrefix(home)) {
-			p.refusals[home] = placeRefusals
-		}
-		if attempt.Err() != nil {
-			p.refusals[home] = placeRefusals
-			p.patience *= 2
+		if p.isClosed(reservation.HomePrefix(end.home)) {
+			p.refusals[end.home] = placeRefusals
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 func mayDifferByHost(err error) bool {

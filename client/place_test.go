@@ -91,3 +91,42 @@ func TestPlacingGetsPastTheBestHostsAndSaysFullOnlyIfItKnows(t *testing.T) {
 		})
 	}
 }
+
+func TestPlacingWithLittleTimeTriesOtherHomesBesideASilentOne(t *testing.T) {
+	for homes, want := range map[string]struct {
+		timeout time.Duration
+		host    string
+		err     error
+	}{
+		"dead free": {timeout: time.Second, host: "free0"},
+		"far dead":  {timeout: 7 * time.Second, host: "far0"},
+		"far quota": {timeout: 7 * time.Second, host: "far0"},
+		"far full":  {timeout: 7 * time.Second, host: "far0"},
+		"dead full": {timeout: 7 * time.Second, err: ErrUnknown},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			search := func(ctx context.Context, q Query) (*Answer, error) {
+				answer := &Answer{}
+				for home := range strings.FieldsSeq(homes) {
+					if !strings.Contains(q.Where, home) {
+						answer.Hosts = append(answer.Hosts, hostsIn(home, 1)...)
+					}
+				}
+				return answer, ctx.Err()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), want.timeout)
+			defer cancel()
+			host, _, err := newPlacing(Query{Limit: placeTries}, search, reserveByHome).run(ctx)
+			require.ErrorIs(t, err, want.err, homes)
+			require.Equal(t, want.host, host.ID, homes)
+		})
+	}
+}
+
+func TestOnlyOneAttemptOfAPlacementIsDisclosed(t *testing.T) {
+	lost := &Lease{}
+	disclose := firstOnly(func(lease *Lease) error { return map[*Lease]error{lost: ErrLost}[lease] })
+	require.ErrorIs(t, disclose(lost), ErrLost)
+	require.NoError(t, disclose(&Lease{}))
+	require.ErrorIs(t, disclose(&Lease{}), ErrRefused)
+}

@@ -23,6 +23,11 @@ const sweptAtOnce = 16
 // is left, as may both of two that race for the last part. After any error nothing stays reserved, and the controller
 // has had no event or Work for it. [Lease.Delete] gives the part back. The session must have no pool.
 func (s *Session) Reserve(ctx context.Context, host Host, amounts map[string]int64, value []byte) (*Lease, error) {
+	return s.reserve(ctx, host, amounts, value, (*Lease).disclose)
+}
+
+// reserve calls disclose for a reservation that fits, and gives that back if it fails.
+func (s *Session) reserve(ctx context.Context, host Host, amounts map[string]int64, value []byte, disclose func(*Lease) error) (*Lease, error) {
 	home, _ := host.Label(reservation.HomeLabel)
 	if home == "" || strings.Contains(home, "/") {
 		return nil, failf(ErrInvalid, "host %q has no label %s that names the home of its reservations", host.ID, reservation.HomeLabel)
@@ -50,7 +55,7 @@ func (s *Session) Reserve(ctx context.Context, host Host, amounts map[string]int
 		err = checkFit(host, amounts, reserved)
 	}
 	if err == nil {
-		err = lease.disclose()
+		err = disclose(lease)
 	}
 	if err != nil {
 		lease.giveBack(ctx)
