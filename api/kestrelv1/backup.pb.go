@@ -803,7 +803,9 @@ type Intake struct {
 	// The node tells the editions of a home apart, which those before 0.7.0 do not.
 	KnowsEditions bool `protobuf:"varint,140,opt,name=knows_editions,json=knowsEditions,proto3" json:"knows_editions,omitempty"`
 	// Of a dry run: what the requests so far would put in each cell.
-	Bytes         map[uint64]uint64 `protobuf:"bytes,141,rep,name=bytes,proto3" json:"bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Bytes map[uint64]uint64 `protobuf:"bytes,141,rep,name=bytes,proto3" json:"bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The homes that serve the records of another edition than was asked for, and are left so.
+	OtherEditions []string `protobuf:"bytes,160,rep,name=other_editions,json=otherEditions,proto3" json:"other_editions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +969,13 @@ func (x *Intake) GetKnowsEditions() bool {
 func (x *Intake) GetBytes() map[uint64]uint64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return nil
+}
+
+func (x *Intake) GetOtherEditions() []string {
+	if x != nil {
+		return x.OtherEditions
 	}
 	return nil
 }
@@ -1549,7 +1558,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\rearlier_bytes\x18\x8c\x01 \x03(\v21.kestrel.v1.BeginRestoreRequest.EarlierBytesEntryR\fearlierBytes\x1a?\n" +
 	"\x11EarlierBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x06\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1575,7 +1584,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"awaitsMore\x12\"\n" +
 	"\rsites_to_wipe\x18\x11 \x03(\tR\vsitesToWipe\x12&\n" +
 	"\x0eknows_editions\x18\x8c\x01 \x01(\bR\rknowsEditions\x124\n" +
-	"\x05bytes\x18\x8d\x01 \x03(\v2\x1d.kestrel.v1.Intake.BytesEntryR\x05bytes\x1a\x96\x01\n" +
+	"\x05bytes\x18\x8d\x01 \x03(\v2\x1d.kestrel.v1.Intake.BytesEntryR\x05bytes\x12&\n" +
+	"\x0eother_editions\x18\xa0\x01 \x03(\tR\rotherEditions\x1a\x96\x01\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +

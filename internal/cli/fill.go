@@ -41,6 +41,7 @@ func (c change) inParts(ctx context.Context, summary *kestrelv1.BackupSummary,
 		intake.Homes, intake.AddedHomes = append(before.Homes, intake.Homes...), before.AddedHomes+intake.AddedHomes
 		intake.Held, intake.HeldFor = append(before.Held, intake.Held...), append(before.HeldFor, intake.HeldFor...)
 		intake.Superseded = append(before.Superseded, intake.Superseded...)
+		intake.OtherEditions = append(before.OtherEditions, intake.OtherEditions...)
 		if len(homes) == 0 {
 			intake.Closed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(before.Closed, intake.Closed))))
 			return intake, nil
@@ -49,14 +50,17 @@ func (c change) inParts(ctx context.Context, summary *kestrelv1.BackupSummary,
 		lost := func(name string) bool {
 			return slices.ContainsFunc(part.Homes, func(home *kestrelv1.BackupHome) bool { return home.Lost && home.Name == name })
 		}
-		before.Homes, before.AddedHomes = intake.Homes, intake.AddedHomes
+		before.Homes, before.AddedHomes, before.OtherEditions = intake.Homes, intake.AddedHomes, intake.OtherEditions
 		before.Held, before.HeldFor, before.Superseded = intake.Held, intake.HeldFor, intake.Superseded
 		before.Closed = append(before.Closed, slices.DeleteFunc(intake.Closed, func(name string) bool { return !lost(name) })...)
 	}
 }
 
-// fill sends the pages that begin says are lacking, until it says that none are. Its last line begins with done, and ends with next.
-func (c change) fill(ctx context.Context, file *backupfile.File, done, next string, begin func(context.Context) (*kestrelv1.Intake, error)) error {
+// fill sends the pages that begin says are lacking, until it says that none are. Its last line begins with what done makes of the
+// last intake and of how many homes got pages, and ends with next.
+func (c change) fill(ctx context.Context, file *backupfile.File, done func(*kestrelv1.Intake, int) string, next string,
+	begin func(context.Context) (*kestrelv1.Intake, error),
+) error {
 	var intake *kestrelv1.Intake
 	var opened []string
 	filled, atOnce := map[string]bool{}, pagesAtOnce
@@ -91,7 +95,7 @@ func (c change) fill(ctx context.Context, file *backupfile.File, done, next stri
 				earlier = append(earlier, home.Name)
 			}
 		}
-		detail := fmt.Sprintf("%s; new fences are above %d", done, intake.Floor)
+		detail := fmt.Sprintf("%s; new fences are above %d", done(intake, len(filled)), intake.Floor)
 		if intake.AwaitsMore {
 			detail += ". The file may not list every home, so unknown homes and lists across homes are refused until a restore from a whole backup, or 'admin open-home --unlisted'"
 		}

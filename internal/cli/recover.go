@@ -77,7 +77,8 @@ func (c change) recoverCells(ctx context.Context, cells []string, options recove
 	if file.Summary.RecoveryToken != options.confirm {
 		return codedError{exitRefused, fmt.Errorf("the salvage in %s is not that of plan %s: look at the plan again, and name a new file", options.save, options.confirm)}
 	}
-	return c.fill(ctx, file, "recovered "+countHomes(file.Summary.Homes), "", func(ctx context.Context) (*kestrelv1.Intake, error) {
+	done := func(*kestrelv1.Intake, int) string { return "recovered " + countHomes(file.Summary.Homes) }
+	return c.fill(ctx, file, done, "", func(ctx context.Context) (*kestrelv1.Intake, error) {
 		intake, err := c.inParts(ctx, file.Summary, func(ctx context.Context, part *kestrelv1.BackupSummary, _ bool) (*kestrelv1.Intake, error) {
 			return server.RetireCell(ctx, &kestrelv1.RetireCellRequest{Cell: cell, OtherCells: others, Source: file.Source, Summary: part, To: options.to})
 		})

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -127,13 +128,13 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	if err := claim(intake.Resumed, true); err != nil {
 		return err
 	}
-	what := fmt.Sprintf("%s from %s", countHomes(summary.Homes), summary.TakenAt)
 	if dryRun {
 		listed := map[string]bool{}
 		for _, home := range summary.Homes {
 			listed[home.Name] = true
 		}
-		detail := what + " can be restored" + homesNote("The backup lacks these, which would be opened empty",
+		what, but := describeRestore(summary, intake)
+		detail := what + " can be restored" + but + homesNote("The backup lacks these, which would be opened empty",
 			slices.DeleteFunc(intake.Opened, func(name string) bool { return listed[name] }))
 		return c.printMessage(&kestrelv1.Progress{Done: true, Detail: detail}, "%s%s", warningLines(summary.Warnings), detail)
 	}
@@ -148,7 +149,15 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	if len(options.homes) == 0 {
 		next = ". Searches are flagged until the agents report again and you run 'kestrel report --forget-silent --all-sites'"
 	}
-	return c.fill(ctx, file, "restored "+what, next, func(ctx context.Context) (*kestrelv1.Intake, error) {
+	var refusal error
+	done := func(intake *kestrelv1.Intake, filled int) string {
+		what, but := describeRestore(summary, intake)
+		if filled == 0 && but != "" {
+			what, refusal = "nothing", codedError{exitRefused, errors.New("a restore overwrites no record, so this file's moment needs a new cluster")}
+		}
+		return "restored " + what + but
+	}
+	err = c.fill(ctx, file, done, next, func(ctx context.Context) (*kestrelv1.Intake, error) {
 		intake, err := begin(ctx)
 		if err == nil && !entered {
 			err = claim(true, false)
@@ -156,6 +165,18 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 		}
 		return intake, err
 	})
+	return cmp.Or(err, refusal)
+}
+
+// describeRestore counts the homes that are of the file's moment, and names any others.
+func describeRestore(summary *kestrelv1.BackupSummary, intake *kestrelv1.Intake) (what, but string) {
+	homes := slices.DeleteFunc(slices.Clone(summary.Homes), func(home *kestrelv1.BackupHome) bool {
+		return slices.Contains(intake.OtherEditions, home.Name)
+	})
+	if len(intake.OtherEditions) > 0 {
+		but = "; these homes stay as an earlier command restored them, from another moment of the backup: " + strings.Join(intake.OtherEditions, " ")
+	}
+	return fmt.Sprintf("%s from %s", countHomes(homes), summary.TakenAt), but
 }
 
 func ledgerBeside(backup string) string {

@@ -8,6 +8,6 @@ Found by an independent model-run test, `cases/backups/rehearsal-beside-follower
 
 **Fix.** The edition is added to the stamp, so a home that serves any edition of this restore is known, and left as it is.
 
-**Cost.** Such a home is of an earlier moment than the command names. Its last line lists them.
+**Cost.** Such a home is of an earlier moment than the others. The command [says so](later-changes-pass-for-restored.md).
 
 **Test.** `TestOnlyAHomeThatServesRecordsIsFilledByAnotherEdition`.

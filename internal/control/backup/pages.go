@@ -51,6 +51,16 @@ func servesAnEdition(state *wire.HomeState, source, floor uint64) bool {
 	return state.GetRecords() > 0 && !state.Restoring && edition > 0 && edition < mostEditions
 }
 
+// otherEditions lists the homes that a restore leaves at another moment than its file's.
+func (s *survey) otherEditions(homes []*kestrelv1.BackupHome, source, floor uint64) (names []string) {
+	for _, home := range homes {
+		if state := s.holders[home.Name].state; servesAnEdition(state, source, floor) && state.Source != stamp(source, floor)+home.Edition {
+			names = append(names, home.Name)
+		}
+	}
+	return names
+}
+
 // closeHomes readies homes for their pages, and lists those that are not whole. A home that the
 // backup has lost gets no pages, and so stays closed.
 func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.Intake, source uint64, homes []*kestrelv1.BackupHome,
@@ -92,6 +102,7 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 		}
 		return nil
 	})
+	intake.OtherEditions = s.otherEditions(homes, source, intake.Floor)
 	intake.Homes = slices.DeleteFunc(open, func(home *kestrelv1.Intake_Home) bool { return home == nil })
 	for _, home := range homes {
 		if state := s.holders[home.Name].state; home.Lost && (awaited(state) || untouched(state)) {
