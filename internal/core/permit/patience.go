@@ -59,18 +59,18 @@ func (r *Register) mayHoldTouchOf(e *entry) bool {
 	return r.late > r.timely || r.now-touchEvery < missedSince || max(e.heardAt, e.touchedAt)-touchEvery > missedSince
 }
 
-// holdsTouchOf reports whether the fault is shown to be the cell's: it is swamped and delays touches, and the session shows life.
+// holdsTouchOf reports whether the fault is shown to be the fleet's load. The cell is swamped, and either the session's node
+// is starved too, or several nodes that lose no packets have lately been late.
 func (r *Register) holdsTouchOf(e *entry) bool {
-	return r.Swamped && r.DelaysTouches() && r.showsLife(e) && r.now-e.dueAt < longestExcuse
+	shared := e.starved && r.DelaysTouches() || r.now-r.crowdLateAt < permitTime
+	return r.Swamped && shared && r.showsLife(e) && r.now-e.dueAt < longestExcuse
 }
 
-// showsLife needs a session that has reached the cell since its return, and loses no packets. Its sponsors must not have
+// showsLife needs a session that has reached the cell since this replica began to serve. Its sponsors must not have
 // missed it for 3 s. If most touches are late, it is enough that it sent one within a permit's time.
 func (r *Register) showsLife(e *entry) bool {
-	if e.seenAt <= r.returnedAt || r.now < e.lossyUntil {
-		return false
-	}
-	return r.now-touchEvery < e.unsoundSince(r.now) || r.late > r.timely && r.now-e.aliveAt < permitTime
+	heard := r.now-touchEvery < e.unsoundSince(r.now) || r.late > r.timely && r.now-e.aliveAt < permitTime
+	return e.seen && heard
 }
 
 // DelaysTouches reports whether a touch that is missing may only be waiting: most are missing, or in the last 10 s one has
@@ -82,6 +82,7 @@ func (r *Register) DelaysTouches() bool { return r.late > r.timely || r.now-r.la
 func (r *Register) judgeSelf() {
 	r.late, r.timely = 0, 0
 	allLate, unmissed := true, 0
+	var lateNodes []uint64
 	for _, e := range r.order {
 		isLate := r.now > e.dueAt+r.lateAfter
 		allLate = allLate && isLate
@@ -93,7 +94,13 @@ func (r *Register) judgeSelf() {
 			r.timely++
 		} else if r.now >= e.lossyUntil {
 			r.late++
+			if node := e.newest().holder; len(lateNodes) <= fewLate && !slices.Contains(lateNodes, node) {
+				lateNodes = append(lateNodes, node)
+			}
 		}
+	}
+	if len(lateNodes) > fewLate {
+		r.crowdLateAt = r.now
 	}
 	if !allLate || unmissed <= fewLate {
 		return

@@ -19,7 +19,7 @@ type strainedCell struct {
 	late             int
 	// The first session's last permit names no supports, or it has none at all.
 	unnamed, untouched bool
-	// Its last touch says that its way loses packets.
+	// The last touches of all that are late say that their ways lose packets.
 	lossy bool
 	// Unless these are zero, two of its sponsors withdraw, and take that back.
 	withdrawnAt, retractedAt time.Duration
@@ -54,9 +54,9 @@ func (c strainedCell) endsFirstAt(t *testing.T) time.Duration {
 			if c.unnamed && now == lastTouch {
 				part.Supports = nil
 			}
-			part.Lossy = c.lossy && session.ID == 1 && now == lastTouch
+			part.Lossy = c.lossy && int(session.ID) <= 1+c.late && now == lastTouch
 			if c.touches(session.ID, now) {
-				r.Touch(session, &wire.Touch{Holder: 1, Number: uint64(now)}, part, now)
+				r.Touch(session, &wire.Touch{Holder: uint64(session.ID), Number: uint64(now)}, part, now)
 			}
 		}
 		for support, at := range []time.Duration{now + period, now} {
@@ -82,21 +82,21 @@ func TestPatienceEndsWithThePermitUnlessASessionShowsLife(t *testing.T) {
 		strainedCell
 		endsAt time.Duration
 	}{
-		"a sound cell acts on a withdrawal":             {strainedCell{withdrawnAt: withdrawnAt}, withdrawnAt},
-		"also if most others are late":                  {strainedCell{late: 7, withdrawnAt: lateWithdrawal}, lateWithdrawal},
-		"so does a starved one, if few are":             {strainedCell{starved: true, late: 4, withdrawnAt: lateWithdrawal}, lateWithdrawal},
-		"but not if most are":                           {strainedCell{starved: true, late: 7, withdrawnAt: lateWithdrawal}, permitEnds},
-		"a swamped one waits 3 s":                       {strainedCell{swamped: true, withdrawnAt: withdrawnAt}, withdrawnAt + touchEvery},
-		"or for a permit that names no supports":        {strainedCell{swamped: true, unnamed: true, withdrawnAt: withdrawnAt}, permitEnds},
-		"or while the sponsors hear the session":        {strainedCell{swamped: true}, permitEnds},
-		"or hear it again":                              {strainedCell{swamped: true, withdrawnAt: withdrawnAt, retractedAt: withdrawnAt + 2*time.Second}, permitEnds},
-		"or while most touches wait":                    {strainedCell{swamped: true, late: 7, withdrawnAt: lateWithdrawal}, permitEnds},
-		"a sound cell gives a newcomer 4 s":             {strainedCell{untouched: true}, settleTime},
-		"a starved one gives it a whole permit":         {strainedCell{starved: true, untouched: true}, permitTime - period},
-		"unless its sponsors miss it":                   {strainedCell{starved: true, untouched: true, withdrawnAt: 2 * time.Second}, settleTime},
-		"no delay excuses a way that loses packets":     {strainedCell{swamped: true, late: 8, lossy: true}, permitEnds},
-		"nor one that it has never heard":               {strainedCell{swamped: true, late: 8, untouched: true}, permitTime - period},
-		"nor one that its sponsors have missed for 3 s": {strainedCell{swamped: true, late: 8, unnamed: true, withdrawnAt: permitEnds}, permitEnds + touchEvery},
+		"a sound cell acts on a withdrawal":                   {strainedCell{withdrawnAt: withdrawnAt}, withdrawnAt},
+		"also if most others are late":                        {strainedCell{late: 7, withdrawnAt: lateWithdrawal}, lateWithdrawal},
+		"so does a starved one, if few are":                   {strainedCell{starved: true, late: 4, withdrawnAt: lateWithdrawal}, lateWithdrawal},
+		"but not if most are":                                 {strainedCell{starved: true, late: 7, withdrawnAt: lateWithdrawal}, permitEnds},
+		"a swamped one waits 3 s":                             {strainedCell{swamped: true, withdrawnAt: withdrawnAt}, withdrawnAt + touchEvery},
+		"or for a permit that names no supports":              {strainedCell{swamped: true, unnamed: true, withdrawnAt: withdrawnAt}, permitEnds},
+		"or while the sponsors hear the session":              {strainedCell{swamped: true}, permitEnds},
+		"or hear it again":                                    {strainedCell{swamped: true, withdrawnAt: withdrawnAt, retractedAt: withdrawnAt + 2*time.Second}, permitEnds},
+		"or while most touches wait":                          {strainedCell{swamped: true, late: 7, withdrawnAt: lateWithdrawal}, permitEnds},
+		"a sound cell gives a newcomer 4 s":                   {strainedCell{untouched: true}, settleTime},
+		"a starved one gives it a whole permit":               {strainedCell{starved: true, untouched: true}, permitTime - period},
+		"unless its sponsors miss it":                         {strainedCell{starved: true, untouched: true, withdrawnAt: 2 * time.Second}, settleTime},
+		"a swamped cell spares no sessions that lose packets": {strainedCell{swamped: true, late: 8, lossy: true}, permitEnds},
+		"nor one that it has never heard":                     {strainedCell{swamped: true, late: 8, untouched: true}, permitTime - period},
+		"nor one that its sponsors have missed for 3 s":       {strainedCell{swamped: true, late: 8, unnamed: true, withdrawnAt: permitEnds}, permitEnds + touchEvery},
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, c.endsAt, c.endsFirstAt(t)) })
 	}

@@ -29,8 +29,8 @@ type Register struct {
 	now         time.Duration
 	// outOfTouchAt is when the replica last heard no majority.
 	outOfTouchAt time.Duration
-	// lateTouchAt is when a touch last came late.
-	lateTouchAt time.Duration
+	// A touch last came late at lateTouchAt, and those of over fewLate nodes were last overdue at crowdLateAt.
+	lateTouchAt, crowdLateAt time.Duration
 	// Of the sessions that seem sound, so many were late and timely at the last judging.
 	late, timely int
 	// lateAfter is how long a touch may be overdue. A replica sees none until it is applied, which takes slow disks longer.
@@ -67,8 +67,10 @@ type entry struct {
 	heardAt, servedWhenHeard time.Duration
 	// touchedAt is when the last good touch was logged. The last that asked for any time was answered at answeredAt.
 	touchedAt, answeredAt time.Duration
-	// The last touch of any kind had left by aliveAt, and was applied at seenAt. Until lossyUntil, lost packets explain any lateness.
-	aliveAt, seenAt, lossyUntil time.Duration
+	// The last touch of any kind had left by aliveAt. Until lossyUntil, lost packets explain any lateness.
+	aliveAt, lossyUntil time.Duration
+	// seen says that it was not just replayed, and starved is what it said of its node.
+	seen, starved bool
 	// provenUntil is when the session's touches stop showing that it could act on a grant.
 	provenUntil     time.Duration
 	narrow, dropped bool
@@ -123,7 +125,7 @@ const (
 func NewRegister(now time.Duration) *Register {
 	return &Register{
 		entries: map[lease.SessionID]*entry{}, departed: map[lease.SessionID]*departure{}, unsureUntil: longAgo,
-		now: now, servedAt: now, resumedAt: longAgo, outOfTouchAt: longAgo, lateTouchAt: longAgo, lateAfter: 2 * touchGap,
+		now: now, servedAt: now, resumedAt: longAgo, outOfTouchAt: longAgo, lateTouchAt: longAgo, crowdLateAt: longAgo, lateAfter: 2 * touchGap,
 	}
 }
 
@@ -210,7 +212,8 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 		e.answeredAt = r.now
 		e.byHomes = false
 	}
-	e.seenAt = r.now
+	e.seen = r.resumedAt != longAgo
+	e.starved = part.Starved
 	e.aliveAt = max(e.aliveAt, sentBy)
 	if part.Starved {
 		e.lossyUntil = longAgo
