@@ -104,7 +104,7 @@ type Touched struct {
 	Attachments []uint64 `protobuf:"varint,2,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
 	Newest      []uint64 `protobuf:"varint,3,rep,packed,name=newest,proto3" json:"newest,omitempty"`
 	Barriers    []uint64 `protobuf:"varint,4,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
-	// The node adds for how long each session's operations have waited there with none done, since a touch can overtake them.
+	// The node adds for how long each session's operations have waited there, since a touch can overtake them.
 	UnwrittenMs []uint32 `protobuf:"varint,5,rep,packed,name=unwritten_ms,json=unwrittenMs,proto3" json:"unwritten_ms,omitempty"`
 	// As in SavedSession. Cells of 0.6.0 give none.
 	Openings []uint64 `protobuf:"varint,6,rep,packed,name=openings,proto3" json:"openings,omitempty"`

@@ -8,3 +8,8 @@
   At first only the new one was retracted after that, so a second blip left the old withdrawal standing.
 - **Limit:** a retraction is one datagram, and a sponsor forgets a withdrawal after 10 s. Without it, things are as before.
 - **Tests:** the last three scripts of the permits' `partial-failures.txt`, and the model `permit.pml`.
+
+## A lost retraction
+
+The two silences still added up if the one datagram that retracted the first was lost. A voter now acts on two withdrawals only if it has been told of the earlier since the later one's silence began.
+Otherwise it waits for the permit's end. That costs time if a sponsor has been silent for over 5 s with no stand-in, and a second dies with the owner. The test is `TestTwoSilencesDoNotAddUpIfTheRetractionIsLost`.

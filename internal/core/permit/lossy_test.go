@@ -23,9 +23,9 @@ type weather struct {
 	connections [2]connection
 	large       bool
 	// writing has the times at which the node's unanswered writes came. The controller still waits for the last if awaited is set.
-	writing         []time.Duration
-	awaited         bool
-	doneAt, savedAt time.Duration
+	writing               []time.Duration
+	awaited               bool
+	waitingSince, savedAt time.Duration
 	// A forgetful client tells its next node neither the time that it has left nor how long it believes.
 	forgetful bool
 }
@@ -52,7 +52,7 @@ func (w *weather) touch(touch *wire.Touch, finish func(*wire.Touched)) {
 		answer := w.save(touch)
 		w.cross(&w.connections[0].back, func() {
 			if len(w.writing) > 0 {
-				answer.UnwrittenMs = []uint32{uint32((w.now - max(w.writing[0], w.doneAt)).Milliseconds())}
+				answer.UnwrittenMs = []uint32{uint32((w.now - max(w.writing[0], w.waitingSince)).Milliseconds())}
 			}
 			finish(answer)
 		})
@@ -79,7 +79,7 @@ func (w *weather) written(sentAt time.Duration) {
 		return
 	}
 	w.writing = w.writing[1:]
-	w.doneAt = w.now
+	w.waitingSince = sentAt
 	if w.awaited && len(w.writing) == 0 {
 		w.awaited = false
 		w.savedAt = w.now
@@ -141,12 +141,11 @@ func TestAnOwnerOnALossyWayWritesOrGoes(t *testing.T) {
 	}
 }
 
-// A known issue. A node takes a write that its owner has given up for work, and a move made long after the time is up earns a trial.
-func TestOneOwnerInAThousandStillGoesLateInTheWorstWeather(t *testing.T) {
-	for seed, w := range map[uint64]weather{510: {loss: 0.6, large: true}, 298: {loss: 0.4, large: true}} {
+// In each, a write that its owner has given up is answered while the next one waits.
+func TestAWriteThatWasGivenUpIsNoWork(t *testing.T) {
+	for seed, w := range map[uint64]weather{510: {loss: 0.6, large: true}, 715: {loss: 0.6, large: true}, 298: {loss: 0.4, large: true}} {
 		longest, _ := endure(t, seed, w)
-		require.Greater(t, longest, 15*time.Second, "the known issue is gone, unless -seeds 1000 finds it again")
-		require.Less(t, longest, 18*time.Second)
+		require.Less(t, longest, 15*time.Second)
 	}
 }
 

@@ -1,7 +1,6 @@
 package permit
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,17 +16,6 @@ func TestAFifthOfPacketsLostStillEndsManyOwners(t *testing.T) {
 		}
 	}
 	require.Greater(t, evictions, 5, "the known issue is gone")
-}
-
-// Two sponsors hear the session throughout.
-func TestTwoSilencesStillAddUpIfTheRetractionIsLost(t *testing.T) {
-	s := newStage(t)
-	for _, command := range []string{
-		"start 1.7s", "run 3.4s", "cut node cell,b", "run 1.8s", "heal", "cut node,b cell", "run 0.4s", "cut node c", "run 1.9s",
-	} {
-		s.play(strings.Fields(command))
-	}
-	require.True(t, s.ended, "the known issue is gone")
 }
 
 // That is right for one whose touches only wait, and nothing tells the two apart.

@@ -136,6 +136,9 @@ func (r *Register) downSinceDue(e *entry) time.Duration {
 func (r *Register) servedThroughWithdrawal(e *entry, commitTime time.Duration) bool {
 	lostAt := e.lostAt(e.newestNamed())
 	last := e.notices[slices.IndexFunc(e.notices, func(n notice) bool { return n.until == lostAt })]
+	if !e.sharesSilence(last) {
+		return false
+	}
 	served := r.served - last.served
 	// That touch must first find a new leader, unless the node has gone with the old one.
 	interrupted := !r.serving || r.resumedAt > lostAt-min(e.ttl, limits.DefaultTTL)

@@ -136,3 +136,14 @@ func TestASponsorsPausesDoNotAddUp(t *testing.T) {
 	s.run(2 * period)
 	require.True(t, s.ended, &s.story)
 }
+
+// Two sponsors hear the session throughout.
+func TestTwoSilencesDoNotAddUpIfTheRetractionIsLost(t *testing.T) {
+	s := newStage(t)
+	for _, command := range []string{
+		"start 1.7s", "run 3.4s", "cut node cell,b", "run 1.8s", "heal", "cut node,b cell", "run 0.4s", "cut node c", "run 1.9s",
+	} {
+		s.play(strings.Fields(command))
+	}
+	require.False(t, s.ended, &s.story)
+}

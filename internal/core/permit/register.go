@@ -89,6 +89,8 @@ type notice struct {
 	support            uint64
 	withdrawn, blocked bool
 	at, until          time.Duration
+	// toldAt is when the sponsor last repeated it.
+	toldAt time.Duration
 	// Another withdrawal that names the same round may show that belief ends sooner.
 	round      uint64
 	beliefEnds time.Duration
@@ -291,7 +293,7 @@ func (r *Register) Hear(withdrawal *wire.Withdrawal) {
 			continue
 		}
 		until := r.now + time.Duration(withdrawal.LeftUs[i])*time.Microsecond
-		news := notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, until: until, served: r.served, servedAt: r.servedAt}
+		news := notice{support: withdrawal.Supports[i], withdrawn: !withdrawal.Warning, blocked: withdrawal.Blocked, at: r.now, toldAt: r.now, until: until, served: r.served, servedAt: r.servedAt}
 		news.beliefEnds = until
 		if news.withdrawn && len(withdrawal.Rounds) == count {
 			news.round = withdrawal.Rounds[i]
@@ -314,6 +316,8 @@ func (e *entry) note(news notice) {
 			news.blocked = e.notices[i].blocked
 		}
 		e.notices[i] = news
+	case news.withdrawn:
+		e.notices[i].toldAt = news.toldAt
 	}
 }
 

@@ -67,3 +67,11 @@ func (r *Register) forget(retraction *wire.Withdrawal) {
 		}
 	}
 }
+
+// sharesSilence reports whether another of the permit's sponsors still missed the session when a withdrawal's silence began.
+// If not, that one's retraction may have been lost.
+func (e *entry) sharesSilence(last notice) bool {
+	return slices.ContainsFunc(e.notices, func(n notice) bool {
+		return n.withdrawn && n.support != last.support && n.toldAt >= last.until-e.ttl && slices.Contains(e.newestNamed().names, n.support)
+	})
+}

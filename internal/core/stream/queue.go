@@ -55,7 +55,8 @@ type flow struct {
 	// asked counts its acquires, up to askedAt, that no first write has followed.
 	asked   int
 	askedAt time.Time
-	// waitingSince is when one was last done, or else when it last had none in progress.
+	// waitingSince is when the last one that is done was submitted, or else when it last had none in progress.
+	// Its answer shows no later work, since its owner may have given it up.
 	waitingSince time.Time
 }
 

@@ -8,7 +8,7 @@ import (
 
 // noteDone takes an operation that the cell has answered, and adds to a touch's answer what the touch has overtaken.
 func (c *Caller) noteDone(op *Operation, result *wire.Result) {
-	op.flow.waitingSince = c.now
+	op.flow.waitingSince = op.submittedAt
 	if result.Touched == nil {
 		return
 	}
@@ -18,7 +18,7 @@ func (c *Caller) noteDone(op *Operation, result *wire.Result) {
 	}
 }
 
-// unwritten is for how long a session has had operations in progress, and none done.
+// unwritten is at most how long a session's operations in progress have waited.
 func (q *queue) unwritten(session uint64, now time.Time) (longest time.Duration) {
 	for _, p := range q.parties {
 		if f := p.flows[session]; f != nil && f.weight > 0 {

@@ -1,0 +1,8 @@
+# A new leader evicted an owner that had only lost its sponsors
+
+- **Found by** the developers.
+- **Showed:** in about one simulated run of 1,000.
+- **Cause:** the node asks for a permit without supports 0.75 s before they are withdrawn. If the cell had no leader then, the next one acted on the withdrawals before that touch had found it.
+- **Fix:** after a break in its service, a cell serves for 1 s before it acts on a withdrawal. It does not wait if the voter at the session's site is silent, or all those in its region, so a dark region costs no more.
+- **Cost:** up to 1 s for an owner that dies away from the leader, at the same moment.
+- **Test:** `TestANewLeaderKeepsAnOwnerThatLostItsSponsorsMeanwhile`.
