@@ -13,7 +13,7 @@
 - **Showed again** as a failure of `cases/failover/stuttering-leader-excuses-lossy-owner` in CI, at 20.2 s. That run left no trace. On crowded cores 5 traced runs of 83 failed, at 16 to over 35 s.
   In those that we read, the stuttering leader counted as swamped, and the lossy owners' own late touches were its excuse for ending none of them.
 - **Fix:** `permit/patience.go` replaces the excused time, the eighth of time for a cell that is behind, and the rule that cut them short. Service counts whenever the cell commits, and patience for load ends with the permit.
-  A session outlasts that, by up to a minute, only if it shows life, the cell is swamped, and its node is starved too or four nodes that lose no packets are late. Touches say whether their node is lossy or starved.
+  A session outlasts that, by up to a minute, only if it shows life, the cell is swamped, and its node is starved like most others or four nodes that lose no packets are late. Touches say whether their node is lossy or starved.
 - **Cost:** a swamped cell that sees late touches waits 3 s after a withdrawal even in its first seconds of being so. A healthy owner that its sponsors miss for 3 s can now be evicted in an overload.
 - **Left:** an owner that shows such life and saves nothing is waited for. So is a dead one whose sponsors died with it (`TestASwampedCellStillWaitsForAnOwnerThatNobodyMisses`).
 - **Test:** `TestPatienceEndsWithThePermitUnlessASessionShowsLife`. It replaces four tests, two of which demanded waits past 15 s.
@@ -24,3 +24,4 @@
 | More for a session that is not missed and has no lossy lane | 0 to 2, in eight runs. A starved node's lanes look lossy | Not run |
 | A starved node reports no loss | 0, 0, 0 | With one lossy lane counting, 1 of 28 failed: the report was stuck in TCP |
 | Any failing panel counts as loss, and forfeits the patience | 3, 2 | 1 of 21 failed, on swamped cores |
+| A starved node's own word, or four late nodes | 0, 0, 0 | 2 of 16 failed, with eight at once on two cores: one stall of the lossy node excused it |

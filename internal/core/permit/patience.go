@@ -60,9 +60,9 @@ func (r *Register) mayHoldTouchOf(e *entry) bool {
 }
 
 // holdsTouchOf reports whether the fault is shown to be the fleet's load. The cell is swamped, and either the session's node
-// is starved too, or several nodes that lose no packets have lately been late.
+// is starved like most others, or several nodes that lose no packets have lately been late.
 func (r *Register) holdsTouchOf(e *entry) bool {
-	shared := e.starved && r.DelaysTouches() || r.now-r.crowdLateAt < permitTime
+	shared := e.starved && 2*r.timelyStarved >= r.timely || r.now-r.crowdLateAt < permitTime
 	return r.Swamped && shared && r.showsLife(e) && r.now-e.dueAt < longestExcuse
 }
 
@@ -80,7 +80,7 @@ func (r *Register) DelaysTouches() bool { return r.late > r.timely || r.now-r.la
 // judgeSelf counts the late sessions that their sponsors do not miss. If they are many, the fault is likely the cell's.
 // If none is in time there is no heir either, and service counts anew, for about a minute.
 func (r *Register) judgeSelf() {
-	r.late, r.timely = 0, 0
+	r.late, r.timely, r.timelyStarved = 0, 0, 0
 	allLate, unmissed := true, 0
 	var lateNodes []uint64
 	for _, e := range r.order {
@@ -90,6 +90,9 @@ func (r *Register) judgeSelf() {
 			continue
 		}
 		unmissed++
+		if !isLate && e.starved {
+			r.timelyStarved++
+		}
 		if !isLate {
 			r.timely++
 		} else if r.now >= e.lossyUntil {

@@ -21,6 +21,8 @@ type strainedCell struct {
 	unnamed, untouched bool
 	// The last touches of all that are late say that their ways lose packets.
 	lossy bool
+	// The nodes of so many sessions, from the first on, say that they are starved.
+	starvedNodes int
 	// Unless these are zero, two of its sponsors withdraw, and take that back.
 	withdrawnAt, retractedAt time.Duration
 }
@@ -55,6 +57,7 @@ func (c strainedCell) endsFirstAt(t *testing.T) time.Duration {
 				part.Supports = nil
 			}
 			part.Lossy = c.lossy && int(session.ID) <= 1+c.late && now == lastTouch
+			part.Starved = int(session.ID) <= c.starvedNodes
 			if c.touches(session.ID, now) {
 				r.Touch(session, &wire.Touch{Holder: uint64(session.ID), Number: uint64(now)}, part, now)
 			}
@@ -95,6 +98,7 @@ func TestPatienceEndsWithThePermitUnlessASessionShowsLife(t *testing.T) {
 		"a starved one gives it a whole permit":               {strainedCell{starved: true, untouched: true}, permitTime - period},
 		"unless its sponsors miss it":                         {strainedCell{starved: true, untouched: true, withdrawnAt: 2 * time.Second}, settleTime},
 		"a swamped cell spares no sessions that lose packets": {strainedCell{swamped: true, late: 8, lossy: true}, permitEnds},
+		"nor one whose node alone is starved":                 {strainedCell{swamped: true, starvedNodes: 1}, permitEnds},
 		"nor one that it has never heard":                     {strainedCell{swamped: true, late: 8, untouched: true}, permitTime - period},
 		"nor one that its sponsors have missed for 3 s":       {strainedCell{swamped: true, late: 8, unnamed: true, withdrawnAt: permitEnds}, permitEnds + touchEvery},
 	} {

@@ -32,7 +32,7 @@ type Register struct {
 	// A touch last came late at lateTouchAt, and those of over fewLate nodes were last overdue at crowdLateAt.
 	lateTouchAt, crowdLateAt time.Duration
 	// Of the sessions that seem sound, so many were late and timely at the last judging.
-	late, timely int
+	late, timely, timelyStarved int
 	// lateAfter is how long a touch may be overdue. A replica sees none until it is applied, which takes slow disks longer.
 	lateAfter time.Duration
 	// saves has, oldest first, when the recent entries with touches were logged.
