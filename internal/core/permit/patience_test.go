@@ -126,19 +126,22 @@ func TestACellThatIsOnlyLateBuysALossyOwnerNoNewTime(t *testing.T) {
 	require.True(t, s.ended, &s.story)
 }
 
-// Each sponsor runs for 0.4 s between pauses of 1.6 s.
+// The sponsor wakes every 2 s. One session renews each time, and another with a TTL of 5 s only the first.
 func TestASponsorsPausesDoNotAddUp(t *testing.T) {
 	s := newStage(t)
-	for _, command := range []string{"start 5s", "run 3.2s", "controller hangs"} {
-		s.play(strings.Fields(command))
+	s.start(limits.DefaultTTL)
+	sponsor := s.sponsors["a"]
+	renew := func(now time.Duration, session uint64, ttlMs uint32) {
+		sponsor.Receive(now, "node", &wire.SponsorMessage{
+			Sessions: []uint64{session}, Sequences: []uint64{1}, TtlsMs: []uint32{ttlMs}, PatienceMs: []uint32{0}, Blocked: []bool{false},
+		})
 	}
-	for range 4 {
-		for _, command := range []string{"run 0.4s", "pause a 1.6s", "pause b 1.6s", "pause c 1.6s", "run 1.6s"} {
-			s.play(strings.Fields(command))
-		}
+	renew(0, 1, 5000)
+	for now := time.Duration(0); now <= 8*time.Second; now += 2 * time.Second {
+		sponsor.Advance(now, Input{})
+		renew(now, 2, 1000)
 	}
-	s.run(2 * period)
-	require.True(t, s.ended, &s.story)
+	require.EqualValues(t, 1, sponsor.Withdrawals)
 }
 
 // Two sponsors hear the session throughout.
