@@ -15,6 +15,18 @@ A verdict is from reading, unless a run is named.
 | `placing/old-members-drop-unknown-room` | Only its control, which CI never runs, still demanded a complete answer to another query | Weaker. Nodes of 0.6.0 cannot meet that, so the case now upgrades the region, cuts again, and demands it then |
 | `fleet/stuck-founding-names-way-on` | Replaces three disks, since one no longer stops a founding | As strict. The old fault has a case of its own, which must now end healthy |
 | The tests of a region that hardly hears, of a bench on slow disks, and of a site that was added beyond a split | Known issues, turned round | Stricter. The last is told to doubt its sites, so only its case shows when a node does |
+| `TestASwampedCellEndsASessionThatItsSponsorsMiss`, `TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate` | Replaced by one table. Four rows that demanded a wait of over 18 s, or for ever, now demand an end with the permit | **Reversed on purpose:** those waits broke promise 3. Every row has a successor with an exact time. A live owner is now less safe in an overload, which [the fix](bugs/swamped-cell-keeps-dead-owner.md) gives as its cost |
+| The scripted node of the permits' lossy tests | Dates its wait by a write's sending, not its answer | As strict. The real node changed in the same way, and has its own test. The old seeds must now meet the 15 s |
+| `TestLongerStallsOfAllNodesStillPutOffAFailover` | Stalls of 2.5 s, not 1.6 | Stricter. Another test demands the 15 s at 1.6 |
+| The simulator's rule that answers are true | Leaves out two new fields, which a replica fills from its own clock | As strict for all that it covered |
+| `media/wrong-vouch-after-move-lowers-fence`; tests of eras, full disks, failed syncs and the guard | New options, arguments or helpers | The same |
+
+## Two arguments
+
+- [Fences after a leap that left no trace](impossible-recoveries.md#fences-after-a-leap-that-left-no-trace) **holds,** provided that the restore can reach nothing that the forgotten restores wrote.
+  Its proof is the sentence on wrong clocks, since promise 1 may depend on none. The rest only shows that right clocks would make it a trade-off.
+- [A split that moves](bugs/moving-split-stops-cell.md#why-the-default-marks-cannot-have-both) **holds,** if the reboot of the first history lasts as long as both cuts of the second.
+  But the two duties conflict only because one restored disk must lose no write. Plain Raft serves in both.
 
 ## Checks that had grown weaker by 0.6.0
 
@@ -24,6 +36,7 @@ A verdict is from reading, unless a run is named.
 | Ten areas ran without presence | Only the cases in `cases/silent-deaths.txt` do, about 100 of 560 |
 | Any failure passed for a known issue, and a failed set-up was tried again | A panic in any log fails the run. A known issue that passes is still only reported, since some are races |
 | No model had permits with a change of voters | In `permit.pml` voters lag and are replaced, though only without sponsors. Spin rejects two new broken variants |
+| The audit's `disorder` and `slow-disks` owed no failover in time | Both do. One run of each judged 182 and 167 records, and the slowest failovers took 7.0 and 11.6 s. The second failed `keeps-serving` twice, since commits of 2 s outlast its controllers' timeouts: the writes applied, and ended as unknown. That rule stays off for `slow-disks` |
 | 19 of the simulator's usual seeds had lost their far regions | `TestAsManySeedsAsAreAskedForHaveFarRegions` runs 19 more |
 | Two planted bugs of recovery were said to need more than the default seeds | Both were planted again, and the default seeds catch both, each in the other of the two tests: a thaw that ignores the bar at seed 478, and a restore that does at the 696th run |
 | Only a case showed that a node takes back a lease outside a narrowed certificate | `TestALeaseThatIsKeptOutsideANarrowedCertificatePassesOn`, which fails if the node does not |

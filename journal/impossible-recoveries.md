@@ -69,7 +69,7 @@ A smaller S does not help, since n can grow: any rate that lasts a century is ou
 And if the clock may be wrong too, the inputs are the same, and so are the fences. Vouches are like restores, with S = 2^26 and an old image for the old ledger.
 
 **Limit:** this shows that some histories must fail, and not which. A design with smaller steps would cover more of them. Ours cannot shrink, since released versions give a generation its meaning.
-The reviewer below wrote this argument, and nobody else has checked it.
+The reviewer below wrote this argument, and [another model has checked it](checks-of-0.7.0.md#two-arguments).
 
 ## A review
 

@@ -114,7 +114,7 @@ func (o *round) setDelays(delays []*delay) {
 // So a session's sponsors last hear different renewals, and its cell hears them in any order.
 func (o *round) disorder() {
 	const most = 500 * time.Millisecond
-	o.lossy, o.unsteady = true, true
+	o.lossy = true
 	set := func(trips testnet.Matrix, jitter time.Duration) func() {
 		return func() { o.check(errors.Join(o.network.SetRoundTrips(trips), o.network.SetJitter(jitter))) }
 	}

@@ -39,6 +39,7 @@ type round struct {
 	// cut says that links are cut, lossy that they drop packets, and unsteady that the faults or
 	// the voters change during the round.
 	cut, lossy, unsteady bool
+	slowCommits          bool
 	// together says that all nodes stop and start at once.
 	together bool
 	// oneLink says that a fault breaks one link, between two sites or two regions, and nothing else.
@@ -165,7 +166,7 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 			untouched = append(untouched, name)
 		}
 	}
-	claims.Reachable = untouched
+	claims.Reachable, claims.SlowCommits = untouched, o.slowCommits
 	if o.together && faultCount == 1 {
 		claims.Safe = o.names
 	} else if !o.lossy {

@@ -14,7 +14,7 @@ import (
 // Cells then propose expiries ahead of the owners' deadlines, and must hold back every answer that shows one.
 func (o *round) slowDisks() {
 	const calls = "pwrite64,fsync,fdatasync"
-	o.lossy, o.unsteady = true, true
+	o.lossy, o.slowCommits = true, true
 	delays := map[*launch.Site]time.Duration{}
 	for _, site := range o.cluster.Sites {
 		if o.random.IntN(4) > 0 {

@@ -208,6 +208,8 @@ type Claims struct {
 	Safe, SafeHomes []string
 	// Detour says that the only fault is one broken link, which every write must go round.
 	Detour bool `json:",omitempty"`
+	// SlowCommits says that a commit can outlast the controllers' timeouts, so that writes apply and yet end as unknown.
+	SlowCommits bool `json:",omitempty"`
 }
 
 // Never reports whether the caller was told that the call does not apply.

@@ -179,6 +179,7 @@ func (t *timeline) checkFailover(round *record.Entry) {
 		t.broken("failover", t.key+" had no working owner 15 s after the faults", round, last)
 	case class == record.Guarded:
 		// Its program writes without a session, so only through its own site's node.
+	case round.Claims.SlowCommits:
 	case !written:
 		t.broken("keeps-serving", t.key+" was not written in the 15 s after the faults", round, last)
 	case !writable:
