@@ -31,10 +31,6 @@ func newFeedClock() feedClock {
 // date returns the moment for which a status that has just come vouches, if no home is behind.
 func (c *feedClock) date(status *kestrelv1.FeedBatch) clock.Instant {
 	now := clock.Present()
-	if status.MadeMs == 0 {
-		// A node of 0.6.0 dates nothing.
-		return now
-	}
 	made := time.Duration(status.MadeMs) * time.Millisecond
 	c.began, c.heard = c.began.Add(now.Sub(c.heard)/feedDrift), now
 	if latest := now.Add(-made); latest.Before(c.began) {

@@ -82,8 +82,10 @@ func (f *feedCalls) follow(ctx context.Context, n *node) error {
 	defer cancel()
 	silent := time.AfterFunc(f.silence, cancel)
 	defer silent.Stop()
-	call := feedCall{feedCalls: f, clock: newFeedClock(), alone: f.client.after(n) == n}
-	stream, err := kestrelv1.NewOwnershipClient(n.data).Feed(streaming, f.request, generatedCodec)
+	api := kestrelv1.NewOwnershipClient(n.data)
+	reach := &feedReach{ctx: streaming, api: api, asOf: clock.Present()}
+	call := feedCall{feedCalls: f, clock: newFeedClock(), reach: reach, alone: f.client.after(n) == n}
+	stream, err := api.Feed(streaming, f.request, generatedCodec)
 	for answered := false; err == nil; answered = true {
 		var response *kestrelv1.FeedResponse
 		response, err = stream.Recv()
@@ -114,6 +116,7 @@ func (f *feedCalls) follow(ctx context.Context, n *node) error {
 type feedCall struct {
 	*feedCalls
 	clock feedClock
+	reach *feedReach
 	// alone says that the client knows no other node.
 	alone bool
 	// Every status has shown trouble from troubledSince on, for troubledFor so far.
@@ -126,7 +129,11 @@ func (c *feedCall) take(batches []*kestrelv1.FeedBatch) feedPage {
 	page := feedPage{batches: batches}
 	for _, batch := range batches {
 		if batch.Kind == kestrelv1.FeedBatch_STATUS {
-			page.asOf = c.clock.date(batch)
+			if batch.MadeMs > 0 {
+				page.asOf = c.clock.date(batch)
+			} else {
+				page.asOf = c.reach.date(c.request)
+			}
 			c.takeStatus(batch, currentLeft(page.asOf) <= 0)
 			if len(batch.Unreachable) == 0 && batch.MadeMs > 0 && batch.MadeMs < feedVerdictMs && int(batch.Behind) >= len(c.unreachable) {
 				batch.Unreachable = c.unreachable

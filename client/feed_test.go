@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,10 @@ type fedCall struct {
 
 func (n readNode) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership_FeedServer) error {
 	return n.fault(context.WithValue(stream.Context(), fedCall{}, fedCall{request, stream}))
+}
+
+func (n readNode) List(ctx context.Context, _ *kestrelv1.ListRequest) (*kestrelv1.ListResponse, error) {
+	return &kestrelv1.ListResponse{}, n.fault(ctx)
 }
 
 // feeding is a node that makes a status twice a second. prepare may change it, or hold it up.
@@ -70,6 +75,53 @@ func TestAFeedSaysItIsBehindWhenItsStatusesStopOrComeLate(t *testing.T) {
 			require.LessOrEqual(t, time.Since(began), within)
 		})
 	}
+}
+
+func TestAnUndatedStatusCountsOnlyWhileItsNodeCanReadTheHomes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cut := time.Now().Add(time.Minute)
+		undated := feeding(func(_ context.Context, _ *kestrelv1.FeedRequest, status *kestrelv1.FeedBatch) { status.MadeMs = 0 })
+		next := statuses(t, dialReadNodes(t, func(ctx context.Context) error {
+			if ctx.Value(fedCall{}) != nil {
+				return undated(ctx)
+			}
+			if time.Now().After(cut) {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}))
+		first, _ := next()
+		require.Zero(t, first.Behind)
+		second, _ := next()
+		require.Equal(t, 2, second.Behind)
+		require.WithinRange(t, time.Now(), cut, cut.Add(client.FeedCurrentFor))
+	})
+}
+
+func TestAnUndatedStatusStillCountsWithOnlySomeOfManyHomesRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Int64
+		undated := feeding(func(_ context.Context, _ *kestrelv1.FeedRequest, status *kestrelv1.FeedBatch) { status.MadeMs = 0 })
+		c := dialReadNodes(t, func(ctx context.Context) error {
+			if ctx.Value(fedCall{}) != nil {
+				return undated(ctx)
+			}
+			reads.Add(1)
+			return nil
+		})
+		cursor := client.Cursor{}
+		for home := range 1000 {
+			cursor[fmt.Sprint("h", home)] = "1"
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+		defer cancel()
+		for status, err := range c.Feed(ctx, "", cursor) {
+			require.NoError(t, err)
+			require.Zero(t, status.Behind)
+		}
+		require.Positive(t, reads.Load())
+		require.Less(t, int(reads.Load()), len(cursor))
+	})
 }
 
 func TestAFeedStaysCurrentThoughItsNodesClockDrifts(t *testing.T) {

@@ -172,6 +172,28 @@ class FaultTest(ClusterCase):
                     first = due if deaf or ttl <= 5 else 1
                     self.assertEqual(shown, list(range(first, 15)))
 
+    def test_with_a_long_ttl_a_late_probe_counts_as_a_stall_until_it_is_answered(self) -> None:
+        for ttl in 5, 10:
+            with (
+                mock.patch("kestrel.stall.time") as clock,
+                mock.patch("kestrel.stall.call_on") as probe,
+            ):
+                answer = threading.Event()
+                probe.side_effect = lambda *_, answer=answer: answer.wait()
+                transport = mock.Mock()
+                transport.writes.waiting.return_value = mock.Mock(since=100, size=4096)
+                clock.monotonic.return_value = 104
+                stall = Stall(transport, "token", ttl)
+                self.assertEqual(stall.check(), ttl == 10)
+                answer.set()
+                assert stall._probe
+                stall._probe.join()
+                answer.clear()
+                clock.monotonic.return_value = 106
+                self.assertFalse(stall.check())
+                answer.set()
+                stall._probe.join()
+
     def test_a_write_whose_connection_is_closed_applies_once(self) -> None:
         lease = self.session("owner", self.proxy.client).acquire(self.key)
         self.proxy.held_answers.add(b"Batch")

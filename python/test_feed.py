@@ -5,7 +5,7 @@ import unittest
 from collections.abc import Generator
 from unittest import mock
 
-from kestrel import feed
+from kestrel import Client, Refused, feed, reach
 from kestrel.transport import Message
 
 
@@ -50,3 +50,32 @@ class FeedTest(unittest.TestCase):
 
         batches = feed.batches(call, {"cursor": {}}, 3600)
         self.assertEqual([next(batches).get("unreachable") for _ in range(3)], [["h"], None, []])
+
+    def test_an_undated_status_counts_only_while_the_node_can_read_the_homes(self) -> None:
+        clock, client = mock.Mock(return_value=100.0), Client("http://node")
+        client.transport = transport = mock.Mock()
+        go_on = threading.Semaphore(0)
+
+        def stream(*_: object) -> Generator[Message, None, None]:
+            status = _status(0)[0] | {"kind": "STATUS", "position": "", "changes": []}
+            while go_on.acquire():
+                yield {"batches": [status, status | {"home": "h"}]}
+
+        def at_once(check: mock.Mock) -> None:
+            check()
+
+        transport.stream = stream
+        with (
+            mock.patch.object(feed, "now", clock),
+            mock.patch.object(reach, "now", clock),
+            mock.patch("kestrel.reach.threads", start=at_once),
+        ):
+            batches, said = client.feed("*/radios/", {"h": "p"}), []
+            for second in range(10):
+                clock.return_value = 100.0 + second
+                transport.call.side_effect = Refused("cut off") if second > 5 else None
+                go_on.release()
+                while not (batch := next(batches)).home:
+                    said.append((second, batch.behind))
+        self.assertEqual(said, [(0, 0), (8, 1)])
+        self.assertEqual(transport.call.call_args.args[1]["prefix"], "h/radios/")

@@ -84,6 +84,22 @@ func aStoppingSidecarWaitsForTheWork(s scene) {
 	p.event("released")
 }
 
+func aCloseWaitsForNoDeadlineOnceItsRecallsAreRead(s scene) {
+	_, err := s.rival(client.Controller{}).TryAcquire(s.Context(), s.key)
+	require.NoError(s, err)
+	p := s.program(10 * time.Second)
+	job := p.take("acquire", object{"key": s.key + "-job"})[0]
+	waiting := p.send("acquire", object{"key": s.key, "wait": true})
+	require.Eventually(s, func() bool { return len(s.record().Queue) == 1 }, patience, 10*time.Millisecond)
+	lastDeadline := p.untilUs.Load()
+	p.send("close", object{})
+	// The wait ends as the work's grace begins.
+	p.answer(waiting)
+	require.Less(s, p.clockUs(), lastDeadline)
+	p.send("finished", job.with(object{}))
+	p.event("released")
+}
+
 func aStoppingSidecarEndsWaitsInQueues(s scene) {
 	_, err := s.rival(client.Controller{}).TryAcquire(s.Context(), s.key)
 	require.NoError(s, err)

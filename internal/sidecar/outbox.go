@@ -15,6 +15,7 @@ type outbox struct {
 	closed  bool
 	// added counts all the bytes so far, and written those that are in the socket.
 	added, written int64
+	messages       uint64
 }
 
 func newOutbox() *outbox {
@@ -34,12 +35,20 @@ func (o *outbox) send(message any) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.messages++
 	if !o.closed {
 		o.unsent = append(o.unsent, line...)
 		o.unsent = append(o.unsent, '\n')
 		o.added += int64(len(line)) + 1
 		o.changed.Broadcast()
 	}
+}
+
+// count is how many messages there have been.
+func (o *outbox) count() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.messages
 }
 
 // awaitBelow waits until fewer bytes are unsent, or none will ever be sent.

@@ -47,6 +47,7 @@ func TestProtocol(t *testing.T) {
 		"large-bundle":   aLargeBundlesValuesGoAhead,
 		"stop-in-work":   aStoppingSidecarWaitsForTheWork,
 		"stop-in-queue":  aStoppingSidecarEndsWaitsInQueues,
+		"close-in-work":  aCloseWaitsForNoDeadlineOnceItsRecallsAreRead,
 		"bad-input":      badInputCostsNoLease,
 	} {
 		running.Go(func() {

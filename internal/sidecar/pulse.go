@@ -32,6 +32,12 @@ func (p *pulse) note(read uint64) {
 	p.next = make(chan struct{})
 }
 
+func (p *pulse) hasRead(messages uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.read >= messages
+}
+
 func (p *pulse) silence() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -172,7 +172,7 @@ func (s *session) prepareHandoff(ctx context.Context, r *request) (any, error) {
 func (s *session) awaitWork() {
 	s.beliefs.recallAll()
 	// Work that waits in a queue cannot see its recall.
-	leave := time.AfterFunc(s.beliefs.timeLeft(), s.leaveQueues)
+	leave := time.AfterFunc(min(s.beliefs.timeLeft(), s.TTL()), s.leaveQueues)
 	defer leave.Stop()
 	// After an error the other records pass on with the close.
 	drain := time.AfterFunc(slowWork, func() { _ = s.Drain(s.connected) })
@@ -183,10 +183,10 @@ func (s *session) awaitWork() {
 }
 
 // close passes the records on once the program has stopped believing. The library's own grace would not do: a
-// paused program with a TTL of 10 s outlasts it.
+// paused program with a TTL of 10 s outlasts it. One that has read its recalls has stopped, and its work gets just that grace.
 func (s *session) close(ctx context.Context) error {
 	s.beliefs.recallAll()
-	for s.beliefs.timeLeft() > 0 {
+	for recalls := s.beliefs.out.count(); s.beliefs.timeLeft() > 0 && !s.pulse.hasRead(recalls); {
 		if !sleep.For(s.connected, time.Millisecond) {
 			return fmt.Errorf("%w: the connection ended during the close", client.ErrUnknown)
 		}

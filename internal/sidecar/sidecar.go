@@ -7,7 +7,7 @@
 //     until then. So a lower deadline is sent before the grant that needs it, and a higher one after the doubts and
 //     ends that allow it. It holds for every prefix of the stream, and so whenever either side pauses or dies.
 //  2. The sidecar gives a record away only once the program cannot believe in it: it has asked for that, has said that it
-//     has finished, has provably ended, or is past every deadline that it was sent.
+//     has finished, has read the recalls of a close, has provably ended, or is past every deadline that it was sent.
 //  3. A session is renewed only while its program both writes and reads.
 //
 // Nothing is saved. A session ends with its connection.

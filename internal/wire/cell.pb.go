@@ -3100,7 +3100,9 @@ type WatchQuery struct {
 	// The answer ends between two batches, and its changes of owner have the record's heritage.
 	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	// If set, an answer that reaches the home's last event goes on with the relabellings after this number.
-	Relabelled    *uint64 `protobuf:"varint,140,opt,name=relabelled,proto3,oneof" json:"relabelled,omitempty"`
+	Relabelled *uint64 `protobuf:"varint,140,opt,name=relabelled,proto3,oneof" json:"relabelled,omitempty"`
+	// If set, those are followed by the labels of every record after this key, as relabellings without a number.
+	LabelsAfter   *string `protobuf:"bytes,160,opt,name=labels_after,json=labelsAfter,proto3,oneof" json:"labels_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3163,6 +3165,13 @@ func (x *WatchQuery) GetRelabelled() uint64 {
 	return 0
 }
 
+func (x *WatchQuery) GetLabelsAfter() string {
+	if x != nil && x.LabelsAfter != nil {
+		return *x.LabelsAfter
+	}
+	return ""
+}
+
 // FeedQuery reads the events of several homes of one cell. Answer.parts has an answer for each, or if that has more for the first few.
 type FeedQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3222,7 +3231,11 @@ type FeedPosition struct {
 	ListedAll  bool   `protobuf:"varint,7,opt,name=listed_all,json=listedAll,proto3" json:"listed_all,omitempty"`
 	ListedAt   uint64 `protobuf:"varint,8,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
 	// The number up to which the consumer has the relabellings.
-	Relabelled    uint64 `protobuf:"varint,9,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
+	Relabelled uint64 `protobuf:"varint,9,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
+	// The home's cell is known to mark relabellings, as it does from format 7 on. If the consumer began before that,
+	// it is told all labels once, and has yet to get those of the keys after `labels_after`.
+	MarksLabels   bool    `protobuf:"varint,10,opt,name=marks_labels,json=marksLabels,proto3" json:"marks_labels,omitempty"`
+	LabelsAfter   *string `protobuf:"bytes,11,opt,name=labels_after,json=labelsAfter,proto3,oneof" json:"labels_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3318,6 +3331,20 @@ func (x *FeedPosition) GetRelabelled() uint64 {
 		return x.Relabelled
 	}
 	return 0
+}
+
+func (x *FeedPosition) GetMarksLabels() bool {
+	if x != nil {
+		return x.MarksLabels
+	}
+	return false
+}
+
+func (x *FeedPosition) GetLabelsAfter() string {
+	if x != nil && x.LabelsAfter != nil {
+		return *x.LabelsAfter
+	}
+	return ""
 }
 
 // HistoryRequest asks a site for events that it has seen as a replica of a cell, which it need no longer be.
@@ -3708,7 +3735,11 @@ type Answer struct {
 	EarlierCell  uint64   `protobuf:"varint,142,opt,name=earlier_cell,json=earlierCell,proto3" json:"earlier_cell,omitempty"`
 	FormerVoters []string `protobuf:"bytes,143,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
 	// Of a list of one home: any later relabelling has a higher number.
-	Relabelled    uint64 `protobuf:"varint,144,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
+	Relabelled uint64 `protobuf:"varint,144,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
+	// Of a list of one home: the cell marks relabellings.
+	MarksLabels bool `protobuf:"varint,160,opt,name=marks_labels,json=marksLabels,proto3" json:"marks_labels,omitempty"`
+	// Of a watch with `labels_after`: no record is left.
+	AllLabels     bool `protobuf:"varint,161,opt,name=all_labels,json=allLabels,proto3" json:"all_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3902,6 +3933,20 @@ func (x *Answer) GetRelabelled() uint64 {
 		return x.Relabelled
 	}
 	return 0
+}
+
+func (x *Answer) GetMarksLabels() bool {
+	if x != nil {
+		return x.MarksLabels
+	}
+	return false
+}
+
+func (x *Answer) GetAllLabels() bool {
+	if x != nil {
+		return x.AllLabels
+	}
+	return false
 }
 
 type Record struct {
@@ -7114,7 +7159,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12#\n" +
-	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\"\x85\x01\n" +
+	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\"\xbf\x01\n" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -7122,10 +7167,12 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12$\n" +
 	"\n" +
 	"relabelled\x18\x8c\x01 \x01(\x04H\x00R\n" +
-	"relabelled\x88\x01\x01B\r\n" +
-	"\v_relabelled\";\n" +
+	"relabelled\x88\x01\x01\x12'\n" +
+	"\flabels_after\x18\xa0\x01 \x01(\tH\x01R\vlabelsAfter\x88\x01\x01B\r\n" +
+	"\v_relabelledB\x0f\n" +
+	"\r_labels_after\";\n" +
 	"\tFeedQuery\x12.\n" +
-	"\x05homes\x18\x01 \x03(\v2\x18.kestrel.wire.WatchQueryR\x05homes\"\x97\x02\n" +
+	"\x05homes\x18\x01 \x03(\v2\x18.kestrel.wire.WatchQueryR\x05homes\"\xf3\x02\n" +
 	"\fFeedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x1a\n" +
@@ -7139,7 +7186,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tlisted_at\x18\b \x01(\x04R\blistedAt\x12\x1e\n" +
 	"\n" +
 	"relabelled\x18\t \x01(\x04R\n" +
-	"relabelled\"\x81\x01\n" +
+	"relabelled\x12!\n" +
+	"\fmarks_labels\x18\n" +
+	" \x01(\bR\vmarksLabels\x12&\n" +
+	"\flabels_after\x18\v \x01(\tH\x00R\vlabelsAfter\x88\x01\x01B\x0f\n" +
+	"\r_labels_after\"\x81\x01\n" +
 	"\x0eHistoryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12.\n" +
@@ -7165,7 +7216,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xa4\x06\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xe8\x06\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -7193,7 +7244,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\rformer_voters\x18\x8f\x01 \x03(\tR\fformerVoters\x12\x1f\n" +
 	"\n" +
 	"relabelled\x18\x90\x01 \x01(\x04R\n" +
-	"relabelled\"\xed\x01\n" +
+	"relabelled\x12\"\n" +
+	"\fmarks_labels\x18\xa0\x01 \x01(\bR\vmarksLabels\x12\x1e\n" +
+	"\n" +
+	"all_labels\x18\xa1\x01 \x01(\bR\tallLabels\"\xed\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7771,6 +7825,7 @@ func file_wire_cell_proto_init() {
 		(*Query_Feed)(nil),
 	}
 	file_wire_cell_proto_msgTypes[24].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[26].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[42].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}

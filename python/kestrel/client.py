@@ -13,6 +13,7 @@ from .errors import Refused, Unknown
 from .feed import batches
 from .held import told
 from .identity import Identity
+from .reach import Reach
 from .transport import Message, Transport
 
 _FRESH_MS = 4900  # This leaves time to return a report within the promised 5 s.
@@ -180,7 +181,7 @@ class Client:
         others have an empty snapshot. The feed resumes by itself if its node is back within 14 s.
         """
         request = {"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}
-        for fields in batches(self._feed, request, _FEED_PATIENCE_SECONDS):
+        for fields in batches(self._feed, request, _FEED_PATIENCE_SECONDS, Reach(self.transport).date):
             yield FeedBatch(
                 fields["kind"],
                 fields["home"],

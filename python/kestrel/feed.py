@@ -23,6 +23,8 @@ _DRIFT = 0.001
 
 # Makes a request, and yields the batches of each answer.
 Call = Callable[[Message], Generator[list[Message], None, None]]
+# Says, for a request that would resume the feed, when a node that dates no status was last in touch.
+Date = Callable[[Message], float]
 # Some batches, the time until which a status among them holds, and how many homes the feed has met.
 _Page = tuple[list[Message], float, int]
 
@@ -33,16 +35,16 @@ class _CallClock:
     def __init__(self) -> None:
         self._began = self._heard = now()
 
-    def holds_until(self, status: Message) -> float:
+    def holds_until(self, status: Message, in_touch: Callable[[], float]) -> float:
         present, made = now(), int(status.get("made_ms", 0)) / 1000
         if not made:  # A node of 0.6.0 dates nothing.
-            return present + _CURRENT_SECONDS
+            return max(self._began, in_touch()) + _CURRENT_SECONDS
         self._began = min(self._began + (present - self._heard) * _DRIFT, present - made)
         self._heard = present
         return self._began + made - int(status["age_ms"]) / 1000 + _CURRENT_SECONDS
 
 
-def _one_call(call: Call, request: Message) -> Generator[_Page, None, None]:
+def _one_call(call: Call, request: Message, date: Date) -> Generator[_Page, None, None]:
     """Keep the request one that would resume. Return if it should be made again."""
     clock, late_since = _CallClock(), math.inf
     with closing(call(request)) as answers:
@@ -52,7 +54,7 @@ def _one_call(call: Call, request: Message) -> Generator[_Page, None, None]:
                 if batch["home"]:
                     request["cursor"][batch["home"]] = batch["position"]
                     continue
-                until = clock.holds_until(batch)
+                until = clock.holds_until(batch, lambda: date(request))
                 late = not batch["behind"] and until <= now()
                 late_since = min(late_since, now()) if late else math.inf
                 # A home that is made from here on needs its snapshot.
@@ -74,12 +76,12 @@ def _unreachable(status: Message, before: list[str]) -> list[str]:
     return list(status["unreachable"])
 
 
-def _pages(call: Call, request: Message, patience: float) -> Generator[_Page, None, None]:
+def _pages(call: Call, request: Message, patience: float, date: Date) -> Generator[_Page, None, None]:
     heard = now()
     unreachable: list[str] = []
     while True:
         try:
-            with closing(_one_call(call, request)) as pages:
+            with closing(_one_call(call, request, date)) as pages:
                 for page in pages:
                     for status in (batch for batch in page[0] if not batch["home"]):
                         unreachable = _unreachable(status, unreachable)
@@ -92,7 +94,7 @@ def _pages(call: Call, request: Message, patience: float) -> Generator[_Page, No
         time.sleep(_PAUSE_SECONDS)
 
 
-def batches(call: Call, request: Message, patience: float) -> Iterator[Message]:
+def batches(call: Call, request: Message, patience: float, date: Date = lambda _: now()) -> Iterator[Message]:
     """Yield a feed's batches, without repeats of a status. After a failure, call again for so many seconds.
 
     A thread does the calls, so that no silence of theirs can leave a status standing.
@@ -102,7 +104,7 @@ def batches(call: Call, request: Message, patience: float) -> Iterator[Message]:
 
     def read() -> None:
         try:
-            with closing(_pages(call, request, patience)) as pages:
+            with closing(_pages(call, request, patience, date)) as pages:
                 for page in pages:
                     handed.put(page)
                     if unwanted.is_set():

@@ -37,7 +37,7 @@ class Stall:
         # Late renewals excuse a wait only for so long, since blips and loss may make some late for ever.
         self._excused_for = _FAILOVER_SECONDS - kept - _SPARE_SECONDS
         self._probe: threading.Thread | None = None
-        self._stumbled = self._probed = 0.0
+        self._stumbled = self._probed = self._proved = 0.0
         # When the last probe began, if it showed a stall.
         self._shown: float | None = None
         self._deaf = False
@@ -89,7 +89,7 @@ class Stall:
         acquired = min(self._acquires.copy().values(), default=math.inf)
         since = min(acquired, writes.since if writes else math.inf)
         due = now - max(since, self._probed) >= _PROBE_AFTER_SECONDS
-        if due and not (self._probe and self._probe.is_alive()):
+        if due and not self._probing():
             terms = writes.size if writes else 0, now - acquired >= _PROBE_AFTER_SECONDS
             self._probe = threading.Thread(target=self._ask, args=terms, daemon=True)
             # The renewal must go out even if there is no thread to spare.
@@ -100,7 +100,20 @@ class Stall:
                 self._shown = missed
             if now - self._unheard >= self._excused_for:
                 self._deaf = True
-        return self._deaf or (shown := self._shown) is not None and shown >= since
+        return self._deaf or self._overdue(since) or (shown := self._shown) is not None and shown >= since
+
+    def _probing(self) -> bool:
+        return self._probe is not None and self._probe.is_alive()
+
+    def _overdue(self, since: float) -> bool:
+        """Return whether a probe is later than a failover with a long TTL can wait for.
+
+        Blips may delay both its start and its end. An answer takes the verdict back.
+        """
+        allowed = _PROBE_AFTER_SECONDS + _PATIENCE_SECONDS
+        if self._excused_for >= allowed or not self._probing():
+            return False
+        return time.monotonic() - max(since, self._proved) >= allowed
 
     def _ask(self, size: int, echo: bool) -> None:
         began = self._probed = time.monotonic()
@@ -119,3 +132,4 @@ class Stall:
                     self._shown = began
                 return
         self._missed = self._shown = None
+        self._proved = time.monotonic()

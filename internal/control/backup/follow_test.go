@@ -77,6 +77,7 @@ func TestAFollowedBackupRestoresTheLatestWrites(t *testing.T) {
 	next.Expect(0, "restored 10 records of 4 homes", restore...)
 	old.put(session, "later/new", []byte("after the restore"))
 	killAfter(follow(), "after the restore")
+	next.Expect(0, "from another moment of the backup: later", append(restore, "--dry-run")...)
 	next.Expect(4, "from another moment of the backup: later", restore...)
 	require.Equal(t, want, next.contents(""))
 	next.Expect(4, "over quota", "hold", "later/tenant/x")

@@ -63,6 +63,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	intake.AddedHomes, intake.RoomForHomes = uint32(len(change.Homes)), uint32(directory.MaxHomes-len(root.Homes))
 	intake.AwaitsMore = root.AwaitsRestore && !listsAll(request.Summary)
 	if request.DryRun {
+		intake.OtherEditions = s.otherEditions(request.Summary.Homes, request.Source, intake.Floor)
 		intake.Opened, intake.Closed = sortOthers(s, request)
 		if err := k.checkShortages(ctx, s, request, intake.Floor); err != nil {
 			return nil, err

@@ -132,7 +132,7 @@ func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool)
 	if query.After >= h.Revision {
 		answer := &wire.Answer{Position: query.After}
 		s.addRelabellings(h, query, answer, maxBytes)
-		return answer, len(answer.Events) > 0 || answer.More
+		return answer, len(answer.Events) > 0 || answer.More || answer.AllLabels
 	}
 	before := h.Revision - uint64(h.events.len())
 	if query.After < before && h.droppedUnder(query.Prefix, before-query.After) {

@@ -161,23 +161,32 @@ func (r *record) setRelabelling(mark *wire.Relabelling) {
 
 // addRelabellings completes an answer that has reached the home's last event, if the query asks for them.
 func (s *State) addRelabellings(h *home, query *wire.WatchQuery, answer *wire.Answer, maxBytes int) {
-	if query.Relabelled == nil || h.relabelled == nil || answer.Position != h.Revision {
+	if query.Relabelled == nil || h.relabelled == nil && query.LabelsAfter == nil || answer.Position != h.Revision {
 		return
 	}
 	p := page{answer: answer, limit: maxBytes}
 	if len(answer.Events) > 0 {
 		p.bytes = answer.SizeVT()
 	}
-	h.relabelled.AscendGreaterOrEqual(&record{relabelling: &wire.Relabelling{Number: *query.Relabelled + 1}}, func(r *record) bool {
+	add := func(r *record, mark *wire.Relabelling) bool {
 		if s.effort += scannedEffort; !strings.HasPrefix(r.key, query.Prefix) {
 			return true
 		}
-		e := &wire.Event{Kind: wire.Event_OWNER, Revision: h.Revision, Relabelling: r.relabelling, Record: s.describe(r, false)}
+		e := &wire.Event{Kind: wire.Event_OWNER, Revision: h.Revision, Relabelling: mark, Record: s.describe(r, false)}
 		r.completeForFeed(e.Record)
 		e.Record.Queue = nil
 		if answer.More = !p.fits(e.SizeVT() + eventOverheadBytes); !answer.More {
 			answer.Events = append(answer.Events, e)
 		}
 		return !answer.More
-	})
+	}
+	if h.relabelled != nil {
+		first := &record{relabelling: &wire.Relabelling{Number: *query.Relabelled + 1}}
+		h.relabelled.AscendGreaterOrEqual(first, func(r *record) bool { return add(r, r.relabelling) })
+	}
+	// Any record may have changed unmarked in an earlier format. A replica that is still in that one could miss a further change.
+	if query.LabelsAfter != nil && !answer.More && s.has(toldLabels) {
+		s.ascend(query.Prefix, *query.LabelsAfter, func(r *record) bool { return add(r, &wire.Relabelling{Visible: true}) })
+		answer.AllLabels = !answer.More
+	}
 }

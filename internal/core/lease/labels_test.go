@@ -215,3 +215,36 @@ func TestAFeedLearnsTheLabelsOfARecordThatAFreezePassesOn(t *testing.T) {
 	fed.take(t, c.Past(fed.query(), 0))
 	require.Equal(t, backedUp(target), fed.records)
 }
+
+func TestAFeedFromTheFormerFormatIsToldAllLabelsOnce(t *testing.T) {
+	c := newCell(t)
+	c.SetFormat(replica.Format060)
+	fed, asked := followed(c), acquire(1, "h/9")
+	asked.GetAcquire().Bundle = "chain"
+	c.all(createBundle(2, "x", "h/1", "h/2", "h/3", "h/4", "h/5", "h/6"), asked)
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+	c.ok(cancel(1, "h/9", asked.Id))
+	fed.catchUp(c)
+	require.NotEqual(t, backedUp(c), fed.records)
+
+	query := fed.query()
+	query.LabelsAfter = new("")
+	next := func() *wire.Answer {
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Watch{Watch: query}, MaxBytes: 300})
+		for _, e := range answer.Events {
+			require.True(t, e.Relabelling.Visible)
+			require.Zero(t, e.Relabelling.Number)
+			e.Relabelling = nil
+		}
+		fed.take(t, answer)
+		return answer
+	}
+	require.False(t, next().AllLabels, "the next change would go unmarked")
+	c.SetFormat(replica.Format070)
+	for answer := next(); !answer.AllLabels; answer = next() {
+		require.True(t, answer.More)
+		query.LabelsAfter = &answer.Events[len(answer.Events)-1].Record.Key
+	}
+	require.NotEmpty(t, *query.LabelsAfter, "there was only one page")
+	require.Equal(t, backedUp(c), fed.records)
+}

@@ -136,6 +136,7 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 			return s.wrongCell(name)
 		}
 		answer.Position, answer.Followed, answer.Relabelled = h.Revision, h.Followed, s.saved.Fence
+		answer.MarksLabels = s.has(toldLabels)
 		if query.SumReservations {
 			return s.sumReservations(query, answer)
 		}

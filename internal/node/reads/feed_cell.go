@@ -81,7 +81,7 @@ func (f *feed) probe(ctx context.Context, cell group.ID, began time.Time) {
 }
 
 // poll sends one page of a cell's latest changes. It returns the homes that are left, those that the page did not
-// reach first. The others have moved, or fallen behind the replica's memory, and catch up by themselves.
+// reach first. The others have moved, met a new format or fallen behind the replica's memory, and catch up by themselves.
 func (f *feed) poll(ctx context.Context, cell group.ID, homes []*fedHome) (left []*fedHome, more bool) {
 	r := f.read("latest", homes[0].name)
 	var answer *wire.Answer
@@ -97,7 +97,7 @@ func (f *feed) poll(ctx context.Context, cell group.ID, homes []*fedHome) (left 
 	var strays []*fedHome
 	left = slices.Clone(homes[len(answer.Parts):])
 	for i, part := range answer.Parts {
-		if part.Code != wire.Code_OK {
+		if part.Code != wire.Code_OK || homes[i].awaitsMarks() {
 			strays = append(strays, homes[i])
 			continue
 		}

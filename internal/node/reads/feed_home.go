@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
@@ -129,7 +130,7 @@ func (h *fedHome) tryCatchUp(ctx context.Context) (group.ID, error) {
 func (h *fedHome) begin(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, feedPatience)
 	defer cancel()
-	now, err := h.feed.server.position(ctx, h.name)
+	now, err := h.present(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -139,13 +140,39 @@ func (h *fedHome) begin(ctx context.Context) (uint64, error) {
 	if h.at.InSnapshot && h.at.Settled == "" {
 		// The snapshot has yet to begin, and will show the earlier relabellings.
 		h.at.Relabelled = now.Relabelled
+	} else if now.MarksLabels && !h.at.MarksLabels {
+		h.at.LabelsAfter = new("")
 	}
+	h.at.MarksLabels = h.at.MarksLabels || now.MarksLabels
 	present, err := h.feed.server.follow(ctx, h.name, now)
 	if err != nil || !h.fromNow {
 		return present, err
 	}
 	h.fromNow, h.at.InSnapshot, h.at.Revision = false, false, present
 	return present, h.feed.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{h.batch(kestrelv1.FeedBatch_SYNCED, nil)}})
+}
+
+// awaitsMarks reports whether the fleet's format marks relabellings, and the home's position is from before that.
+func (h *fedHome) awaitsMarks() bool {
+	maps := h.feed.server.config.Maps
+	return !h.at.MarksLabels && maps != nil && maps.Atlas().Format() >= replica.Format070
+}
+
+// present reads where the home is now. A cell takes up a format with its next entry, so an idle one is given an entry.
+func (h *fedHome) present(ctx context.Context) (found, error) {
+	server := h.feed.server
+	now, err := server.position(ctx, h.name)
+	if err != nil || now.MarksLabels || !h.awaitsMarks() {
+		return now, err
+	}
+	now.Followed = false
+	if _, err := server.follow(ctx, h.name, now); err != nil {
+		return now, err
+	}
+	if now, err = server.position(ctx, h.name); err == nil && !now.MarksLabels {
+		return now, failure.New(kestrelv1.Failure_REFUSED, "the cell of home %q has yet to hear of the new format", h.name)
+	}
+	return now, err
 }
 
 // step sends one page of records or of changes.
@@ -181,7 +208,7 @@ func (h *fedHome) step(ctx context.Context) (answer found, _ error) {
 func (h *fedHome) query() *wire.WatchQuery {
 	query := &wire.WatchQuery{Prefix: h.keys, After: h.at.Revision, Whole: true}
 	if !h.at.InSnapshot {
-		query.Relabelled = new(h.at.Relabelled)
+		query.Relabelled, query.LabelsAfter = new(h.at.Relabelled), h.at.LabelsAfter
 	}
 	return query
 }
@@ -216,7 +243,10 @@ func (h *fedHome) takeCorrections(answer *wire.Answer) []*kestrelv1.FeedBatch {
 
 func (h *fedHome) snapshotPart(changes []*kestrelv1.Change) []*kestrelv1.FeedBatch {
 	if at := h.at; at.Revision >= at.ListedAt {
-		h.at = &wire.FeedPosition{Incarnation: at.Incarnation, Revision: at.Revision, InSnapshot: !at.ListedAll, Settled: at.Listed, Relabelled: at.Relabelled}
+		h.at = &wire.FeedPosition{
+			Incarnation: at.Incarnation, Revision: at.Revision, InSnapshot: !at.ListedAll, Settled: at.Listed,
+			Relabelled: at.Relabelled, MarksLabels: at.MarksLabels, LabelsAfter: at.LabelsAfter,
+		}
 	}
 	kind := kestrelv1.FeedBatch_SYNCED
 	if h.at.InSnapshot {
@@ -234,6 +264,11 @@ func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatc
 		}
 		h.at.Revision = e.Revision
 		h.at.Relabelled = max(h.at.Relabelled, e.Relabelling.GetNumber())
+		if answer.AllLabels && end == len(changes) {
+			h.at.LabelsAfter = nil
+		} else if e.Relabelling != nil && e.Relabelling.Number == 0 {
+			h.at.LabelsAfter = new(strings.Clone(e.Record.Key))
+		}
 		switch {
 		case e.Relabelling == nil || h.feed.forBackup:
 			batches = append(batches, h.batch(kestrelv1.FeedBatch_CHANGES, changes[start:end]))
@@ -246,6 +281,9 @@ func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatc
 		start = end
 	}
 	h.at.Revision = answer.Position
+	if answer.AllLabels {
+		h.at.LabelsAfter = nil
+	}
 	if (h.told != h.at.Revision || h.owesRegion()) && time.Since(h.toldAt) >= progressPeriod {
 		h.toldAt = time.Now()
 		batches = append(batches, h.batch(kestrelv1.FeedBatch_PROGRESS, nil))
