@@ -28,6 +28,6 @@ Their shortest round trips agreed within 0.3 ms, and within 2 ms for `moves`. Th
 
 Five of those 18 also ran 2 to 4 times more on full cores, and always passed: `disks/snapshots-fill-own-disk`, `second-snapshot-never-freed` and `split-during-change-of-voters`,
 and `failover/cut-sites-fail-one-by-one` and `echo-evicts-small-writer`. So crowding alone does not explain those, and their first runs kept no logs.
-In the first, a compaction had filled the disk while a snapshot was copied, and a minute later the voter was still catching up.
+In the first, a compaction had filled the disk while a snapshot was copied, and a minute later the voter was still catching up. That has since been [traced](bugs/slow-snapshot-fills-own-disk.md).
 
 `failover/returned-voter-restarts-ttl`, which was thought to fail now and then, passed 13 runs of 13 in 10.0 to 10.7 s.

@@ -40,3 +40,37 @@ func TestDeletedValuesLeaveTheDisk(t *testing.T) {
 	require.Len(t, keysOf(view), values, "an open view keeps what it saw")
 	require.Equal(t, []string{"0"}, keysOf(d.View(0)))
 }
+
+func TestACopyThatIsComingInDoesNotCountAsDead(t *testing.T) {
+	d := newDisk(t)
+	d.saveBulk(0, 1)
+	d.reopen()
+	d.saveBulk(1, 9)
+	d.save(replica.StateWrite{LiveBytes: bulkBytes}, 2)
+	require.Less(t, d.usage.dead.Load(), int64(bulkBytes/8))
+}
+
+func TestDeadValuesCannotHideBehindLiveOnesThatCompressWell(t *testing.T) {
+	const live, dead = 12 << 20, slackBytes + 16<<20
+	d, old := newDisk(t), make([]byte, dead)
+	// The test decides when the store is at rest.
+	d.Shared.leave(d.Store)
+	_, _ = rand.Read(old)
+	d.save(replica.StateWrite{Changes: []replica.Change{{Key: "kept", Value: make([]byte, live)}, {Key: "old", Value: old}}, LiveBytes: live + dead}, 1)
+	require.False(t, d.worthReclaiming(true))
+	d.save(replica.StateWrite{Changes: []replica.Change{{Key: "old", Value: []byte("new")}}, LiveBytes: live}, 2)
+	require.True(t, d.worthReclaiming(true))
+}
+
+func TestACopyWaitsForNoCompactionThatHasFailed(t *testing.T) {
+	d := newDisk(t)
+	// Nobody measures the disk of this node, so it stays short.
+	s := &Store{Config: Config{Shared: &Shared{}}, db: d.db, log: d.log, ctx: d.ctx}
+	s.Shared.space.Store(&Space{Shortage: wire.Shortage_FULL})
+	s.usage.dead.Store(2 * minReclaimBytes)
+	s.usage.reclaimFailed.Store(true)
+	s.awaitReclaim(replica.StateWrite{Generation: 1})
+	require.Zero(t, s.usage.reclaimedAt)
+	s.awaitReclaim(replica.StateWrite{Live: true})
+	require.NotZero(t, s.usage.reclaimedAt)
+}

@@ -38,6 +38,7 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		if write.Past != nil && s.SavePast != nil {
 			s.SavePast(write.Past)
 		}
+		s.awaitReclaim(write)
 		s.awaitCompaction()
 		bytes := 0
 		for _, change := range write.Changes {
@@ -47,7 +48,7 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		s.check(err)
 		s.check(s.db.Ingest(context.Background(), paths))
 		s.measureTables()
-		s.usage.note(write, int64(bytes))
+		s.noteUsage(write, int64(bytes))
 		if write.Live {
 			s.truncateLog(write.Checkpoint.Index - write.KeptEntries)
 		}
@@ -113,11 +114,6 @@ func (s *Store) writeTable(path string, write replica.StateWrite, changes []repl
 // awaitCompaction holds a write back while compactions are far behind, as Pebble does for batches
 // but not for adopted tables. The replica in turn holds back its writers.
 func (s *Store) awaitCompaction() {
-	if s.Shared.short() {
-		// Overwrites must not use up the space that it takes to compact them away.
-		s.usage.reclaiming.Lock()
-		s.reclaim()
-	}
 	for {
 		newest := s.db.Metrics().Levels[0]
 		if int(newest.Sublevels) < s.options.L0StopWritesThreshold && newest.TablesCount < compactionsBehind*tablesPerCompaction ||
