@@ -13,8 +13,10 @@ type nearness int
 const (
 	// itself is the session that hands the records over.
 	itself nearness = iota
+	// drained is one that would give the records away again.
+	drained
 	elsewhere
-	atHome
+	// atSite is at the named site, or else at the owner's or the home's. A controller may have moved from one of those to the other.
 	atSite
 )
 
@@ -23,7 +25,7 @@ const (
 func (s *State) addressee(handoff *wire.Release, lot []*record) (target *session) {
 	least, best := itself, itself
 	if handoff.NearOnly && s.has(nearNamesakes) {
-		least = atHome
+		least = atSite
 	}
 	for _, c := range s.attached {
 		named := c.named(handoff.To) || c.origin == handoff.To && s.has(nearNamesakes)
@@ -52,10 +54,10 @@ func (s *State) nearness(c *session, name string, r *record) nearness {
 		if name == c.origin {
 			return atSite
 		}
-	case site == r.owner.Controller.BaseSite():
+	case c.Draining:
+		return drained
+	case site == r.owner.Controller.BaseSite(), site == r.home.Name:
 		return atSite
-	case site == r.home.Name:
-		return atHome
 	}
 	return elsewhere
 }

@@ -17,7 +17,8 @@ func TestAHandoffGoesToTheNamesakeAtTheSiteThatItImplies(t *testing.T) {
 		nearOnly bool
 		want     string
 	}{
-		"the owner's site":     {[]place{{"site", ""}, {"h", ""}, {"far", ""}}, "upf", true, "upf@site"},
+		"the owner's site":     {[]place{{"h", ""}, {"site", ""}, {"far", ""}}, "upf", true, "upf@site"},
+		"one that has moved":   {[]place{{"site", ""}, {"h", ""}}, "upf", true, "upf@h"},
 		"the home's":           {[]place{{"h", ""}, {"far", ""}}, "upf", true, "upf@h"},
 		"one that opened away": {[]place{{"far", "site"}, {"site", "far"}}, "upf", true, "upf@site"},
 		"one that is away":     {[]place{{"bos", "nyc"}}, "upf@nyc", false, "upf@nyc"},
@@ -45,4 +46,15 @@ func TestARecordThatIsHandedIntoAnInheritedBundleFailsBackWithIt(t *testing.T) {
 	c.do(createBundle(2, "label", "h/c"))
 	c.ok(release(2, &wire.Release{Key: "h/c", Fence: c.read("h/c").Fence, To: "d"}))
 	require.Equal(t, "b@site", c.records["h/c"].origin)
+}
+
+func TestAHandoffByNamePassesOverADrainedNamesake(t *testing.T) {
+	c := newCell(t)
+	fence := c.take(1, "h/1")
+	moved := standBy(28, 0)
+	moved.GetAttach().Controller.Site = "far"
+	c.all(standBy(2, 0), moved)
+	c.order(&wire.Drain{Controller: "c@site"})
+	c.expect(wire.Code_NO_TARGET, release(1, &wire.Release{Key: "h/1", Fence: fence, To: "c", NearOnly: true}))
+	require.Equal(t, "c@far", c.ok(release(1, &wire.Release{Key: "h/1", Fence: fence, To: "c"})).Owner)
 }
