@@ -6,3 +6,5 @@
 - **Fix:** after a break in its service, a cell serves for 1 s before it acts on a withdrawal. It does not wait if the voter at the session's site is silent, or all those in its region, so a dark region costs no more.
 - **Cost:** up to 1 s for an owner that dies away from the leader, at the same moment.
 - **Test:** `TestANewLeaderKeepsAnOwnerThatLostItsSponsorsMeanwhile`.
+- **Left:** 4 of 5,000 seeds still end a healthy owner, where 6 did. In two, the node is cut from the leader, and tries no other voter before the withdrawals come.
+  In one, a partial cut makes its region look dark. In one, its touches ask for no time after heavy loss, behind a write that is stuck.
