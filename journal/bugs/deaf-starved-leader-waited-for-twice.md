@@ -8,5 +8,6 @@
   And two voters that stood at once said yes to each other's pre-votes. The better one no longer does.
 - **Result:** the median election takes 7.2 s, and the slowest 10.7 s. 12 grants of 200 were still late, by up to 2.8 s.
 - **Left:** the leader's own 5.1 s. Followers could cut that short, but a leader that is seconds behind with its reading looks the same to them, and we could not try that on an overloaded fleet. The audit's own run was not traced, so it may have had another cause.
+- **That fix caused a bug,** in 3 of 5,000 seeds. A voter made way anew for each repeat of a request, so a candidate that heard no answers kept all others from standing. A vote now holds it back for one attempt only (`TestADeafCandidateHoldsNobodyBack`).
 - **Cost:** none was measured.
 - **Tests:** `TestAStarvedLeaderThatTurnsDeafIsWaitedForOnlyOnce`, `TestACandidateOutlastsABlipInItsTerm`, and the 13 s in `TestBlipsStillPutOffTheSuccessorOfADeafStarvedLeader`.

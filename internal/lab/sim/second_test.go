@@ -346,3 +346,15 @@ func TestACandidateOutlastsABlipInItsTerm(t *testing.T) {
 		require.Equal(t, term+1, s.byName["B1"].members[0].core.Term())
 	})
 }
+
+func TestADeafCandidateHoldsNobodyBack(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(3 * time.Second)
+		candidate := s.byName["B1"]
+		term := candidate.members[0].core.Term()
+		s.byName["A1"].crash()
+		s.awaitMoment(3*time.Second, "its term", func() bool { return candidate.members[0].core.Term() > term })
+		s.network.cut(s.sites, []*site{candidate})
+		s.await(5*time.Second, "a leader", func() bool { return s.cell.leader() != nil })
+	})
+}
