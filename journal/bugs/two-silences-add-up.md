@@ -12,4 +12,4 @@
 ## A lost retraction
 
 The two silences still added up if the one datagram that retracted the first was lost. A voter now acts on two withdrawals only if it has been told of the earlier since the later one's silence began.
-Otherwise it waits for the permit's end. That costs time if a sponsor has been silent for over 5 s with no stand-in, and a second dies with the owner. The test is `TestTwoSilencesDoNotAddUpIfTheRetractionIsLost`.
+A [later touch that still names it](region-goes-dark-in-two-steps.md) will do as well. Otherwise it waits for the permit's end. The test is `TestTwoSilencesDoNotAddUpIfTheRetractionIsLost`.

@@ -154,3 +154,14 @@ func TestTwoSilencesDoNotAddUpIfTheRetractionIsLost(t *testing.T) {
 	}
 	require.False(t, s.ended, &s.story)
 }
+
+// The first sponsor's reminders end after 5 s, but the node's touches go on naming its support.
+func TestAnOldWithdrawalCountsWhileTouchesNameIt(t *testing.T) {
+	s := newStage(t)
+	for _, command := range []string{
+		"start 1.7s", "run 3s", "cut node b,b2", "run 12s", "cut node,a,a2 c,c2,cell", "run 2s",
+	} {
+		s.play(strings.Fields(command))
+	}
+	require.True(t, s.ended, &s.story)
+}

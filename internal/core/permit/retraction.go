@@ -69,9 +69,10 @@ func (r *Register) forget(retraction *wire.Withdrawal) {
 }
 
 // sharesSilence reports whether another of the permit's sponsors still missed the session when a withdrawal's silence began.
-// If not, that one's retraction may have been lost.
+// If not, that one's retraction may have been lost, unless the node has since named its support again.
 func (e *entry) sharesSilence(last notice) bool {
 	return slices.ContainsFunc(e.notices, func(n notice) bool {
-		return n.withdrawn && n.support != last.support && n.toldAt >= last.until-e.ttl && slices.Contains(e.newestNamed().names, n.support)
+		stands := n.toldAt >= last.until-e.ttl || e.touchedAt > n.at+touchGap
+		return n.withdrawn && n.support != last.support && stands && slices.Contains(e.newestNamed().names, n.support)
 	})
 }
