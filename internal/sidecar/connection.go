@@ -187,7 +187,7 @@ func (c *connection) open(r *request) error {
 	}
 	ctx, cancel := c.bound(r)
 	defer cancel()
-	s := &session{beliefs: newBeliefs(c.out, r), pulse: newPulse(), connected: c.life}
+	s := &session{beliefs: newBeliefs(c.out, r), pulse: newPulse(), connected: c.life, extraGrace: slowWork - c.Timeout/2}
 	s.queueing, s.leaveQueues = context.WithCancel(context.Background())
 	// No event may overtake the answer.
 	s.beliefs.mu.Lock()

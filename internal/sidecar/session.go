@@ -16,6 +16,8 @@ type session struct {
 	*client.Session
 	beliefs *beliefs
 	pulse   *pulse
+	// extraGrace makes up for the library's, which a close cuts to half of a short timeout.
+	extraGrace time.Duration
 	// program is nil if its end cannot be proved.
 	program *process
 	// connected ends with the connection.
@@ -183,10 +185,11 @@ func (s *session) awaitWork() {
 }
 
 // close passes the records on once the program has stopped believing. The library's own grace would not do: a
-// paused program with a TTL of 10 s outlasts it. One that has read its recalls has stopped, and its work gets just that grace.
+// paused program with a TTL of 10 s outlasts it. One that has read its recalls has stopped, and its work gets slowWork.
 func (s *session) close(ctx context.Context) error {
 	s.beliefs.recallAll()
-	for recalls := s.beliefs.out.count(); s.beliefs.timeLeft() > 0 && !s.pulse.hasRead(recalls); {
+	recalls, began := s.beliefs.out.count(), time.Now()
+	for s.beliefs.timeLeft() > 0 && (!s.pulse.hasRead(recalls) || time.Since(began) < s.extraGrace) {
 		if !sleep.For(s.connected, time.Millisecond) {
 			return fmt.Errorf("%w: the connection ended during the close", client.ErrUnknown)
 		}

@@ -36,6 +36,7 @@ const (
 	// A lease that holds the deadline back is put in doubt this long before that passes, so that the others are not.
 	earlyDoubt = 50 * time.Millisecond
 	// A stopping sidecar drains a session whose work takes over slowWork, so that it holds up no other record.
+	// A close gives work as long.
 	slowWork = 5 * time.Second
 	// farewellTime is how long a program has to read the last messages of its connection.
 	farewellTime = time.Second
