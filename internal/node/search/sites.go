@@ -20,8 +20,8 @@ func (s *Service) ConfirmSites(ctx context.Context, read func(ctx context.Contex
 			deadline = asked.Add(handover.Window)
 		}
 		reading, cancel := context.WithDeadline(ctx, deadline)
-		region, first := s.firstOfRegion()
-		failed := first && read(reading, region) != nil
+		layout := s.layout.Load()
+		failed := layout.FirstSite() == layout.Self && read(reading, layout.Region) != nil
 		cancel()
 		if !failed {
 			confirmed = asked
@@ -31,16 +31,4 @@ func (s *Service) ConfirmSites(ctx context.Context, read func(ctx context.Contex
 			s.post(func(clock.Time) { s.node.DoubtSites(doubts) })
 		}
 	}
-}
-
-// firstOfRegion passes over sites that have never run.
-func (s *Service) firstOfRegion() (region string, first bool) {
-	fleet, self := s.fleet(), s.layout.Load().Self
-	region = fleet.RegionOf(self)
-	for site := range fleet.Sites() {
-		if site.Region == region && !site.Awaited {
-			return region, site.Name == self
-		}
-	}
-	return region, false
 }

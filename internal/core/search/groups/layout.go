@@ -81,11 +81,22 @@ func (l *Layout) Scope(q *query.Query) []string {
 		if !q.NamesSites() {
 			sites = sites[:min(1, len(sites))]
 		}
-		if slices.ContainsFunc(sites, func(site topology.Site) bool { return q.MayMatchSite(site.Name, region.Name) }) {
+		if q.MayMatchNewSite(region.Name) || slices.ContainsFunc(sites, func(site topology.Site) bool { return q.MayMatchSite(site.Name, region.Name) }) {
 			regions = append(regions, region.Name)
 		}
 	}
 	return regions
+}
+
+// FirstSite is the first of the node's region that has ever run. It confirms the region's sites.
+func (l *Layout) FirstSite() string {
+	region, _ := l.Fleet.Region(l.Region)
+	for _, site := range region.Sites {
+		if !site.Awaited {
+			return site.Name
+		}
+	}
+	return ""
 }
 
 // RoundTrip is the expected round trip to a site, and zero inside the region.

@@ -36,7 +36,7 @@ func (s *Shard) Position(site string) (int, bool) { return slices.BinarySearch(s
 
 // Matching appends the groups that can hold a match.
 func (s *Shard) Matching(found []*Group, q *query.Query) []*Group {
-	if q.NamesSites() && !slices.ContainsFunc(s.Sites, func(site string) bool { return q.MayMatchSite(site, s.Region) }) {
+	if q.NamesSites() && !q.MayMatchNewSite(s.Region) && !slices.ContainsFunc(s.Sites, func(site string) bool { return q.MayMatchSite(site, s.Region) }) {
 		return found
 	}
 	for _, group := range s.Groups {

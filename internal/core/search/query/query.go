@@ -197,6 +197,9 @@ func (q *Query) MayMatchSite(site, region string) bool {
 	}).canHold
 }
 
+// MayMatchNewSite is [Query.MayMatchSite] for a site that the query does not name.
+func (q *Query) MayMatchNewSite(region string) bool { return q.MayMatchSite("*", region) }
+
 // NamesSites is false if [Query.MayMatchSite] is the same for all sites of a region.
 func (q *Query) NamesSites() bool {
 	return slices.ContainsFunc(q.terms, func(term *condition) bool { return term.name == "site" })
