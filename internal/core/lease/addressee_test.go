@@ -58,3 +58,16 @@ func TestAHandoffByNamePassesOverADrainedNamesake(t *testing.T) {
 	c.expect(wire.Code_NO_TARGET, release(1, &wire.Release{Key: "h/1", Fence: fence, To: "c", NearOnly: true}))
 	require.Equal(t, "c@far", c.ok(release(1, &wire.Release{Key: "h/1", Fence: fence, To: "c"})).Owner)
 }
+
+// This is a known issue. Only the leader knows who is silent, and an entry must do the same at every voter.
+func TestAHandoffStillPrefersASilentNearNamesakeToOneAtAThirdSite(t *testing.T) {
+	c := newCell(t)
+	fence := c.take(1, "h/1")
+	moved := standBy(28, 0)
+	moved.GetAttach().Controller.Site = "far"
+	c.ok(standBy(2, 0))
+	c.ok(moved)
+	c.ok(release(1, &wire.Release{Key: "h/1", Fence: fence, To: "c"}))
+	c.command(&wire.Command{Expire: c.expiry(2), Deal: deal()})
+	require.Empty(t, c.read("h/1").Owner)
+}
