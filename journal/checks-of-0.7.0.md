@@ -13,6 +13,8 @@ A verdict is from reading, unless a run is named.
 | `TestMatching` | Only new rows. One of them was later turned round: `zone = 1b` matches the number 1, as in 0.6.0, since old agents report it so | That left no row to tell long IDs apart unless quoted. Four rows on labels now do, and the manual says when to quote |
 | `restore/damaged-log-end-passes-vouch` | One region loses power 2.8 s before the rest, so that no entry follows the write | As strict. It loses the write on a build that writes no postscript and does not suspect a broken end |
 | `placing/old-members-drop-unknown-room` | Only its control, which CI never runs, still demanded a complete answer to another query | Weaker. Nodes of 0.6.0 cannot meet that, so the case now upgrades the region, cuts again, and demands it then |
+| The same, later | Its cut came to flag every query for the region, so the other query named the sites | Weaker: the judged query was flagged too, whatever became of the room. It is now also asked by sites. Without the fix, 180 of 354 answers are wrong |
+| `permits/voter-without-udp-evicts-owners` | Also counts grants after the heal | Stricter |
 | `fleet/stuck-founding-names-way-on` | Replaces three disks, since one no longer stops a founding | As strict. The old fault has a case of its own, which must now end healthy |
 | The tests of a region that hardly hears, of a bench on slow disks, and of a site that was added beyond a split | Known issues, turned round | Stricter. The last is told to doubt its sites, so only its case shows when a node does |
 | `TestASwampedCellEndsASessionThatItsSponsorsMiss`, `TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate` | Replaced by one table. Four rows that demanded a wait of over 18 s, or for ever, now demand an end with the permit | **Reversed on purpose:** those waits broke promise 3. Every row has a successor with an exact time. A live owner is now less safe in an overload, which [the fix](bugs/swamped-cell-keeps-dead-owner.md) gives as its cost |
