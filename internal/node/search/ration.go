@@ -4,7 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/core/strain"
@@ -31,7 +31,7 @@ const (
 func (s *Service) ration(ctx context.Context) error {
 	if s.strainedCost(threads.Strain()) > 0 {
 		// Search is shed before anything else. In the end only the odd query is let through, such as an operator's.
-		return s.postponed.await(ctx, func() bool {
+		return s.postponed.await(ctx, sharer(ctx), func() bool {
 			cost := s.strainedCost(threads.Strain())
 			return cost == 0 || s.rations.allow(sharer(ctx), cost, time.Now())
 		})
@@ -41,7 +41,7 @@ func (s *Service) ration(ctx context.Context) error {
 			return true
 		}
 		s.pressed.Store(true)
-		return rand.Float64() >= math.Float64frombits(s.strain.Load())
+		return s.spared()
 	}
 	if admit() {
 		return nil
@@ -51,7 +51,7 @@ func (s *Service) ration(ctx context.Context) error {
 	if s.rations.wait(soon, sharer(ctx)) == nil {
 		return nil
 	}
-	return s.postponed.await(ctx, admit)
+	return s.postponed.await(ctx, sharer(ctx), admit)
 }
 
 // strainedCost is how many rations a query takes while search is shed, and otherwise zero. A scheduler gives a node with
@@ -66,38 +66,113 @@ func (s *Service) strainedCost(node strain.Reading) int {
 	return 0
 }
 
+// unstrained reports whether a new query would be served without a ration.
+func (s *Service) unstrained() bool {
+	return s.strainedCost(threads.Strain()) == 0 && s.spared()
+}
+
+// spared draws whether a query is outside the share that must wait for a ration.
+func (s *Service) spared() bool { return rand.Float64() >= math.Float64frombits(s.strain.Load()) }
+
 // postponed is the queue of queries that wait for a shortage to pass. So a brief one costs them only time.
+// Each identity has a line of its own, and the lines take turns.
 type postponed struct {
-	count atomic.Int32
-	// head is held by the first in the queue.
+	// passed reports whether there is no shortage any more.
+	passed func() bool
+	// head is held by the query whose turn it is.
+	head chan struct{}
+
+	mu    sync.Mutex
+	count int
+	lines map[string]*line
+}
+
+// line is one identity's part of the queue.
+type line struct {
+	count int
+	// head is held by the first in the line.
 	head chan struct{}
 }
 
+func newPostponed(passed func() bool) *postponed {
+	return &postponed{passed: passed, head: make(chan struct{}, 1), lines: map[string]*line{}}
+}
+
 // await returns once admit has agreed, or else an error.
-func (p *postponed) await(ctx context.Context, admit func() bool) error {
-	if admit() {
+func (p *postponed) await(ctx context.Context, identity string, admit func() bool) error {
+	// A flood's new queries would take every ration before the head of the queue had asked.
+	if !p.has(identity) && admit() {
 		return nil
 	}
-	defer p.count.Add(-1)
-	if p.count.Add(1) > mostPostponed {
+	own := p.join(identity)
+	if own == nil {
 		return errStrained
 	}
-	ctx, cancel := context.WithTimeout(ctx, longestPostponed)
+	defer p.leave(identity)
+	limited, cancel := context.WithTimeout(ctx, longestPostponed)
 	defer cancel()
-	select {
-	case p.head <- struct{}{}:
-		defer func() { <-p.head }()
-	case <-ctx.Done():
-		return errStrained
+	if p.awaitTurn(limited, own, admit) {
+		return nil
+	}
+	// The shortage may have passed while the query stood behind others.
+	if ctx.Err() == nil && p.passed() {
+		return nil
+	}
+	return errStrained
+}
+
+func (p *postponed) awaitTurn(ctx context.Context, own *line, admit func() bool) bool {
+	for _, head := range []chan struct{}{own.head, p.head} {
+		select {
+		case head <- struct{}{}:
+			defer func() { <-head }()
+		case <-ctx.Done():
+			return false
+		}
 	}
 	for {
 		select {
 		case <-time.After(postponedStep):
 		case <-ctx.Done():
-			return errStrained
+			return false
 		}
 		if admit() {
-			return nil
+			return true
 		}
+	}
+}
+
+func (p *postponed) has(identity string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lines[identity] != nil
+}
+
+// join returns the identity's line, or nil if the queue is full and the identity has its equal part of the places.
+func (p *postponed) join(identity string) *line {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own, sharers := p.lines[identity], len(p.lines)
+	if own == nil {
+		own = &line{head: make(chan struct{}, 1)}
+		sharers++
+	}
+	if p.count >= mostPostponed && own.count >= mostPostponed/sharers {
+		return nil
+	}
+	p.lines[identity] = own
+	p.count++
+	own.count++
+	return own
+}
+
+func (p *postponed) leave(identity string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own := p.lines[identity]
+	p.count--
+	own.count--
+	if own.count == 0 {
+		delete(p.lines, identity)
 	}
 }

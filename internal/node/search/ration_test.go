@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,12 +25,12 @@ func TestAPunctualNodeShedsSearchOnlyForALeaderThatMayShareItsFullMachine(t *tes
 
 func TestQueriesOutwaitABriefShortageAndLeaveOneByOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := postponed{head: make(chan struct{}, 1)}
+		queue := newPostponed(never)
 		over := time.Now().Add(2900 * time.Millisecond)
 		left := make(chan time.Time, 5)
 		for range cap(left) {
 			go func() {
-				if queue.await(t.Context(), func() bool { return time.Now().After(over) }) == nil {
+				if queue.await(t.Context(), "a", func() bool { return time.Now().After(over) }) == nil {
 					left <- time.Now()
 				}
 			}()
@@ -46,13 +47,13 @@ func TestQueriesOutwaitABriefShortageAndLeaveOneByOne(t *testing.T) {
 
 func TestALongShortageRefusesAFloodAtOnceAndTheRestInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := postponed{head: make(chan struct{}, 1)}
+		queue := newPostponed(never)
 		var refused atomic.Int32
 		var queries sync.WaitGroup
 		began := time.Now()
 		for range 100 {
 			queries.Go(func() {
-				if queue.await(t.Context(), func() bool { return false }) != nil {
+				if queue.await(t.Context(), "a", func() bool { return false }) != nil {
 					refused.Add(1)
 				}
 			})
@@ -62,6 +63,49 @@ func TestALongShortageRefusesAFloodAtOnceAndTheRestInTime(t *testing.T) {
 		queries.Wait()
 		require.EqualValues(t, 100, refused.Load())
 		require.Equal(t, longestPostponed, time.Since(began))
-		require.NoError(t, queue.await(t.Context(), func() bool { return true }))
+		require.NoError(t, queue.await(t.Context(), "a", func() bool { return true }))
+	})
+}
+
+func never() bool { return false }
+
+func TestAFloodLeavesAnotherIdentityItsTurnsInAShortage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, rations := newPostponed(never), newFairRate(rationsPerSecond, mostRations)
+		flooding, stop := context.WithCancel(t.Context())
+		ask := func(identity string) error {
+			return queue.await(flooding, identity, func() bool { return rations.allow(identity, mostRations, time.Now()) })
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		defer stop()
+		for range 3 * mostPostponed {
+			flood.Go(func() {
+				for flooding.Err() == nil {
+					_ = ask("greedy")
+					time.Sleep(30 * time.Millisecond)
+				}
+			})
+		}
+		for range 10 {
+			time.Sleep(250 * time.Millisecond)
+			require.NoError(t, ask("polite"))
+		}
+	})
+}
+
+func TestNoQueryIsRefusedOnceTheShortageHasPassed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		over := time.Now().Add(longestPostponed / 2)
+		passed := func() bool { return time.Now().After(over) }
+		queue := newPostponed(passed)
+		outcomes := make(chan error, mostPostponed)
+		for range mostPostponed {
+			go func() { outcomes <- queue.await(t.Context(), "a", passed) }()
+		}
+		for range mostPostponed {
+			require.NoError(t, <-outcomes)
+		}
+		require.Empty(t, queue.lines)
 	})
 }
