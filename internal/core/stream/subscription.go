@@ -99,7 +99,7 @@ func (c *Caller) tend(u *Subscription) {
 		patience = bulkPatience
 	}
 	if !u.askedAt.IsZero() && c.reached(u.askedAt.Add(v.roundTrip+patience)) {
-		if c.reached(u.renewedAt.Add(presumedDeadAfter+v.backOff(c.now))) && (u.via != "" || c.mayPing(v)) {
+		if c.reached(u.renewedAt.Add(presumedDeadAfter+v.backOff(c.now))) && (u.via != "" || c.mayPing(g, v)) {
 			c.renew(u)
 		}
 		c.suspect(g, v)
