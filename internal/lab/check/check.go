@@ -50,6 +50,10 @@ type Fault struct {
 	Excused []int32 `json:"excused,omitempty"`
 	// Stalled is how long cells then waited for an operator. Promise 3 needs a majority, so that time does not count.
 	Stalled time.Duration `json:"stalled,omitempty"`
+	// Restarted, if set, is when new processes took the place of those controllers. Their leases have no excuse.
+	Restarted history.Time `json:"restarted,omitempty"`
+	// StopsWrites says that some cells, or the nodes that lead to them, cannot serve other controllers either.
+	StopsWrites bool `json:"stops_writes,omitempty"`
 	// NoMajority says that no cell has a majority, so nothing may succeed.
 	NoMajority bool `json:"no_majority,omitempty"`
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ func (r *record) excused(grant, end *history.Op) bool {
 	for _, fault := range r.faults {
 		named := fault.silenced[r.run.siteOf(grant)] || fault.excused[r.run.siteOf(grant)]
 		during := !r.before(end.End, fault.At) && !r.before(fault.Healed.Add(Deadline), end.End)
-		if named && during && grant.End < fault.Healed.Add(excuseAfterHealing) {
+		if named && during && grant.End < cmp.Or(fault.Restarted, fault.Healed.Add(excuseAfterHealing)) {
 			return true
 		}
 	}
@@ -163,6 +164,7 @@ func (r *record) measureTraffic() {
 		if op.Kind != history.Write || r.silenced(op) {
 			continue
 		}
+		r.checkBystander(op)
 		if waiting == 0 {
 			waiting = op.Due
 		}

@@ -30,8 +30,9 @@ const (
 	Orphaned       Rule = "promise 3: a record is left without an owner"
 	TwoOwners      Rule = "two controllers both believed that they held a record"
 
-	// FalseFailover is counted apart from the violations.
+	// These are counted apart from the violations.
 	FalseFailover Rule = "false failover"
+	UnservedWrite Rule = "a bystander's write was not saved within 15 s"
 )
 
 const (
@@ -50,6 +51,8 @@ type Summary struct {
 	// FalseFailovers counts leases taken from controllers that no fault had touched.
 	FalseFailovers int64              `json:"false_failovers"`
 	Examples       map[Rule][]Example `json:"examples"`
+	// UnservedWrites counts those controllers' writes that failed or took over 15 s, though no fault had stopped them.
+	UnservedWrites int64 `json:"unserved_writes"`
 
 	// RecordsAffected were held by a silenced controller, and RecordsMoved granted to another.
 	RecordsAffected int64 `json:"records_affected"`
@@ -159,6 +162,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.MergeFindings(other)
 	s.RecordsAffected += other.RecordsAffected
 	s.RecordsMoved += other.RecordsMoved
+	s.UnservedWrites += other.UnservedWrites
 	s.WritesFailed += other.WritesFailed
 	s.CalmAcknowledged += other.CalmAcknowledged
 	s.Doubts += other.Doubts

@@ -35,6 +35,7 @@ type Result struct {
 	RecordsMoved    int64 `json:"records_moved"`
 	Violations      int64 `json:"violations"`
 	FalseFailovers  int64 `json:"false_failovers"`
+	UnservedWrites  int64 `json:"unserved_writes"`
 	// Problems are failures other than those of the history's check.
 	Problems []string                       `json:"problems,omitempty"`
 	Broken   map[check.Rule]int64           `json:"broken,omitempty"`
@@ -99,6 +100,9 @@ func (r *Result) fill(s *check.Summary, fleet *layout, workload load.Workload) {
 	}
 	if unwritten := s.WriteGap.Count() - s.FirstWrite.Count(); unwritten > 0 {
 		r.Problems = append(r.Problems, fmt.Sprintf("%d affected records were never written by an heir", unwritten))
+	}
+	if r.UnservedWrites = s.UnservedWrites; r.UnservedWrites > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%d writes of bystanders failed, or took over %v", r.UnservedWrites, check.Deadline))
 	}
 	r.Passed = r.Violations == 0 && r.FalseFailovers == 0 && len(r.Problems) == 0
 }
@@ -170,8 +174,11 @@ func (r *Result) Rows() (rows []Row) {
 }
 
 func (r *Result) count(rule check.Rule) int64 {
-	if rule == check.FalseFailover {
+	switch rule {
+	case check.FalseFailover:
 		return r.FalseFailovers
+	case check.UnservedWrite:
+		return r.UnservedWrites
 	}
 	return r.Broken[rule]
 }

@@ -3,7 +3,11 @@ package drill
 import (
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
 )
 
@@ -16,13 +20,36 @@ var crashScenarios = []Scenario{{
 		victim := d.lastOfFirstRegion()
 		doomed := d.workersOf(victim)[0]
 		d.must(d.step(load.Doom, []*worker{doomed}))
-		doomed.crashes.Store(true)
 		fault := d.begin(check.Fault{Name: "the controllers of " + d.siteName(victim) + " crash", Silenced: victim, Crashed: true})
-		d.must(doomed.steps.Encode(load.Order{Step: load.Crash}))
+		d.crash(doomed)
 		fault.awaitFailover()
-		d.must(d.restartWorker(doomed))
+		d.must(d.restartWorkers(doomed))
 		fault.silenced = d.workersOf(victim)
 		fault.end()
+	},
+}, {
+	Name:    "blackout",
+	Summary: "Nodes and controllers all lose power and return together: each record moves once, to a new controller",
+	Play: func(d *Drill) {
+		doomed := slices.Clone(d.workers)
+		d.must(d.step(load.Doom, doomed))
+		fault := d.begin(check.Fault{Name: "every node and controller stops", Excused: d.all()})
+		d.eachNode(d.all(), (*launch.Site).Reboot)
+		d.crash(doomed...)
+		fault.last(shortFault)
+		for _, w := range doomed {
+			select {
+			case <-w.exited:
+			case <-d.ctx.Done():
+			}
+		}
+		fault.fault().Restarted = history.Now()
+		d.startNodes(d.all())
+		d.must(d.restartWorkers(doomed...))
+		d.expect(d.awaitReady(d.all()))
+		fault.end()
+		d.settle()
+		d.sleep(d.Calm)
 	},
 }}
 
@@ -31,19 +58,36 @@ func (l *layout) lastOfFirstRegion() sites {
 	return local[len(local)-1:]
 }
 
-// restartWorker replaces a load process of the first region that has crashed.
-func (d *Drill) restartWorker(crashed *worker) error {
-	w, err := d.startWorker(0, "restarted-"+d.siteName(crashed.Sites), crashed.Config)
-	if err != nil {
+// restartWorkers replaces load processes that have crashed, all at once.
+func (d *Drill) restartWorkers(crashed ...*worker) error {
+	var restarts errgroup.Group
+	for _, old := range crashed {
+		w, err := d.startWorker(d.nodes(old.Sites)[0].RegionIndex, "restarted-"+d.siteName(old.Sites), old.Config)
+		if err != nil {
+			return err
+		}
+		d.crashedHistories = append(d.crashedHistories, old.History)
+		d.workersMutex.Lock()
+		d.workers[slices.Index(d.workers, old)] = w
+		d.workersMutex.Unlock()
+		restarts.Go(func() error {
+			if err := d.order(load.Order{After: old.History}, []*worker{w}); err != nil {
+				return err
+			}
+			return d.step(load.StartTraffic, []*worker{w})
+		})
+	}
+	if err := restarts.Wait(); err != nil {
 		return err
 	}
-	d.crashedHistories = append(d.crashedHistories, crashed.History)
-	d.workersMutex.Lock()
-	d.workers[slices.Index(d.workers, crashed)] = w
-	d.workersMutex.Unlock()
-	if err := d.order(load.Order{After: crashed.History}, []*worker{w}); err != nil {
-		return err
+	d.processes = slices.DeleteFunc(d.processes, func(w *worker) bool { return slices.Contains(crashed, w) })
+	return nil
+}
+
+// crash has doomed load processes kill themselves.
+func (d *Drill) crash(doomed ...*worker) {
+	for _, w := range doomed {
+		w.crashes.Store(true)
+		d.must(w.steps.Encode(load.Order{Step: load.Crash}))
 	}
-	d.processes = slices.DeleteFunc(d.processes, func(other *worker) bool { return other == crashed })
-	return d.step(load.StartTraffic, []*worker{w})
 }

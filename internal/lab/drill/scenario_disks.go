@@ -73,7 +73,7 @@ func stopAll(name, summary string, stop func(*launch.Site) error) Scenario {
 	return Scenario{
 		Name: name, Summary: summary,
 		Play: func(d *Drill) {
-			fault := d.begin(check.Fault{Name: "every node stops"})
+			fault := d.begin(check.Fault{Name: "every node stops", StopsWrites: true})
 			d.eachNode(d.all(), stop)
 			fault.last(shortFault)
 			d.startNodes(d.all())
