@@ -2,7 +2,11 @@ package transport
 
 import (
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,4 +22,33 @@ func TestASilentHandshakeHoldsUpNoOther(t *testing.T) {
 	}
 	f.pass(b, a, LaneLog, "in")
 	f.pass(a, b, LaneBulk, "out")
+}
+
+func TestANodeWithTooManyHandshakesFinishesThoseThatItHasTimeFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const steps, possible = 4, 50
+		var p pacer
+		var all sync.WaitGroup
+		var finished atomic.Int32
+		deadline := time.Now().Add(handshakeTimeout)
+		for range 2 * possible {
+			all.Go(func() {
+				conn := &corkedConn{}
+				_ = p.run(conn, func() error {
+					for range steps {
+						// As in a read whose bytes have come already.
+						p.leave()
+						p.enter(conn.ticket)
+						time.Sleep(handshakeTimeout / possible / steps)
+					}
+					if time.Now().Before(deadline) {
+						finished.Add(1)
+					}
+					return nil
+				})
+			})
+		}
+		all.Wait()
+		require.InDelta(t, possible, finished.Load(), 3)
+	})
 }

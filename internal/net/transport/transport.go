@@ -114,7 +114,6 @@ func Listen(options Options) (*Transport, error) {
 		lookup:    socket.System.Lookup,
 		kept:      map[keeper][]*link{},
 		turns:     semaphore.NewWeighted(allTurns),
-		pacer:     pacer{turn: make(chan struct{}, 1)},
 		idleDials: make(chan struct{}, idleDials),
 		rekeys:    rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
 		warnings:  rate.NewLimiter(rate.Every(warningInterval), warningBurst),
