@@ -14,6 +14,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,6 +178,7 @@ func (g *Server) Run(ctx context.Context) error {
 // their operations have ended, or until ctx ends.
 func (g *Server) Leave(ctx context.Context) {
 	g.config.Renewals.Leave()
+	g.awaitRenewals(ctx)
 	g.leave()
 	for ctx.Err() == nil {
 		waiting := g.busy.Load() > 0
@@ -187,6 +189,20 @@ func (g *Server) Leave(ctx context.Context) {
 			return
 		}
 		time.Sleep(leavePoll)
+	}
+}
+
+// awaitRenewals waits until each session that is renewing has done so once more, which takes liveFor at most. Only a renewal
+// asks the sponsors for patience, and a client that is busy moving a thousand sessions may send no other within their TTL.
+func (g *Server) awaitRenewals(ctx context.Context) {
+	began := time.Now()
+	awaited := func(s *session) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.live(time.Now()) && !s.renewedAt.After(began)
+	}
+	for slices.ContainsFunc(g.allSessions(), awaited) && sleep.For(ctx, leavePoll) {
+		continue
 	}
 }
 

@@ -172,6 +172,27 @@ func TestAStoppingNodeRenewsASessionUntilItHasMoved(t *testing.T) {
 	require.NoError(t, c.ctx.Err())
 }
 
+func TestAStoppingNodeSendsNobodyAwayWhileAnotherMayYetRenew(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	prompt, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Name: "prompt"})
+	require.NoError(t, err)
+	late, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Name: "late"})
+	require.NoError(t, err)
+	renewedAt := time.Now()
+	_, err = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: late.Session, Sequence: 1})
+	require.NoError(t, err)
+	go c.nodes["r0-s1"].Leave(c.ctx)
+	beat := time.Tick(20 * time.Millisecond)
+	var response *kestrelv1.RenewResponse
+	for sequence := uint64(1); len(response.GetMoveTo()) == 0; sequence++ {
+		<-beat
+		response, err = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: prompt.Session, Sequence: sequence})
+		require.NoError(t, err)
+	}
+	require.GreaterOrEqual(t, time.Since(renewedAt), time.Second)
+}
+
 func TestWritesRideOutTheLeadersDeath(t *testing.T) {
 	c := newCluster(t)
 	lease := c.open(c.nodes["r1-s1"].addr, client.Controller{Name: "owner"}).hold("east/a", "value")
