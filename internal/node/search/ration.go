@@ -7,8 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/process/threads"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 const (
@@ -52,6 +54,22 @@ func (s *Service) ration(ctx context.Context) error {
 		return nil
 	}
 	return s.postponed.await(ctx, sharer(ctx), admit)
+}
+
+// queueFor keeps a flood's queries from standing in front of other identities'.
+func (s *Service) queueFor(identity string) chan<- event {
+	if s.modestRate.allow(identity, 1, time.Now()) {
+		return s.queries
+	}
+	return s.bulk
+}
+
+// sheds reports whether another node's request has waited too long to be served. While a flood's requests wait, only those are shed.
+func (s *Service) sheds(request *searchwire.Request, waited time.Duration) bool {
+	if !request.Bulk && len(s.bulk) > len(s.queries) {
+		return waited > gossip.Deadline
+	}
+	return waited > maxQueueDelay
 }
 
 // strainedCost is how many rations a query takes while search is shed, and otherwise zero. A scheduler gives a node with

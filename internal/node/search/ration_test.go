@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/strain"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 func TestAPunctualNodeShedsSearchOnlyForALeaderThatMayShareItsFullMachine(t *testing.T) {
@@ -107,5 +108,20 @@ func TestNoQueryIsRefusedOnceTheShortageHasPassed(t *testing.T) {
 			require.NoError(t, <-outcomes)
 		}
 		require.Empty(t, queue.lines)
+	})
+}
+
+func TestAFloodQueuesApartAndIsShedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Service{modestRate: newFairRate(rationsPerSecond, mostRations), queries: make(chan event, queueLength), bulk: make(chan event, queueLength)}
+		require.True(t, s.sheds(&searchwire.Request{}, 2*maxQueueDelay))
+		for range queueLength {
+			s.queueFor("greedy") <- event{}
+		}
+		require.Len(t, s.queries, mostRations)
+		s.queueFor("polite") <- event{}
+		require.Len(t, s.queries, mostRations+1)
+		require.False(t, s.sheds(&searchwire.Request{}, 2*maxQueueDelay))
+		require.True(t, s.sheds(&searchwire.Request{Bulk: true}, 2*maxQueueDelay))
 	})
 }
