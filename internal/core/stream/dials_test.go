@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -16,6 +17,13 @@ type sparse struct {
 }
 
 func (n sparse) Connected(site string) bool { return site == n.connected }
+
+func (sparse) ToReplica(string, bool, []byte) bool { return true }
+
+// unchanged is a map with no news.
+type unchanged struct{ Map }
+
+func (unchanged) Members(group.ID) Members { return Members{} }
 
 func TestASpentBudgetKeepsNoTouchFromItsLeader(t *testing.T) {
 	touch, attach := &wire.Operation{Kind: &wire.Operation_Touch{Touch: &wire.Touch{}}}, &wire.Operation{Kind: &wire.Operation_Attach{}}
@@ -42,4 +50,16 @@ func TestASpentBudgetKeepsNoTouchFromItsLeader(t *testing.T) {
 		far.askedAt, far.pingedAt = c.now, c.now
 		require.Equal(t, test.pings, c.mayPing(g, far), name)
 	}
+}
+
+func TestAVoterThatCannotBeDialledHidesNoneThatIsConnected(t *testing.T) {
+	c := &Caller{Config: Config{Network: sparse{connected: "far"}, Map: unchanged{}}, now: time.Unix(100, 0), swamped: true}
+	require.True(t, c.spend(0))
+	g := &groupState{}
+	for _, site := range []string{"near", "far"} {
+		g.voters = append(g.voters, &voter{site: site, slowness: &c.slowness, starvedAt: &g.starvedAt})
+	}
+	c.probe(g, nil)
+	require.Zero(t, g.voter("near").pingedAt)
+	require.Equal(t, c.now, g.voter("far").pingedAt)
 }
