@@ -17,6 +17,8 @@ type Scenario struct {
 	NeedsItsLoad bool
 	// HasTargets says that it measures an overload against targets.
 	HasTargets bool
+	// Sheds says that it leaves the fleet less capacity than the load needs, so that any writes may be refused.
+	Sheds bool
 	// Tune changes the default options.
 	Tune func(*Options)
 	// Prepare changes the machine before any node starts.

@@ -52,6 +52,7 @@ var overloadScenarios = []Scenario{
 	},
 	{
 		Name: "starved-nodes", Summary: "One node, and then all, get 2% of a core: no controller may lose a lease", HasTargets: true,
+		Sheds:   true,
 		Prepare: (*Drill).confineNodes,
 		Play: func(d *Drill) {
 			for _, starved := range []sites{d.firstLeader(), d.all()} {
@@ -67,6 +68,7 @@ var overloadScenarios = []Scenario{
 	},
 	{
 		Name: "heavy-load-faults", Summary: "A crash, a freeze and a split pass under a heavy load, which must then be served as before",
+		Sheds:      true,
 		HasTargets: true, NeedsItsLoad: true, NeedsNetwork: true,
 		Tune: func(o *Options) { o.Workload.Writes, o.Workload.ValueBytes, o.Workload.SpareNode = 3000, 4096, true },
 		Play: func(d *Drill) {

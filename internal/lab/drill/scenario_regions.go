@@ -50,6 +50,7 @@ var regionScenarios = []Scenario{
 	{
 		Name:         "starved-return",
 		Summary:      "A dark region returns while the cells' voters get 2% of a core, and later every answer is too late: no other controller may lose a lease",
+		Sheds:        true,
 		NeedsNetwork: true,
 		Demand:       someFailover,
 		Tune: func(o *Options) {
