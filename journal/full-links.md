@@ -24,3 +24,6 @@ A full link carries each entry once. Appends wait in the replica while 1 MB wait
 
 Those loads leave a link almost no slack, so returned voters take minutes to catch up, and no run reached its verdict. Owners are still in doubt now and then, and leaders still give way.
 A leader's credit never falls below 2.5 MB, and modest sessions pass it.
+
+For 0.7.0 we ran the drill at 40 Mbit/s to its verdict, once with each build. Neither had a false failover or a late grant, and both recovered.
+The plain build failed 13,387 writes of healthy owners. One that [keeps a leader behind full links](bugs/narrow-voters-evict-writer.md) failed 7,241, with three times the doubts.

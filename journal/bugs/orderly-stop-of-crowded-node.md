@@ -11,5 +11,7 @@
 | The node waits | 3; 4 | 1 of 9; 2 of 4 |
 | And asks for patience | 4 | 1 of 8, with 22 leases. Not traced |
 
-- **Cost:** an owner that dies while its node stops keeps its records for up to 6 s. A node whose sessions have nowhere to go takes the whole 3 s to stop.
-- **Tests:** `TestAStoppingNodeRenewsASessionUntilItHasMoved` in `internal/node/gateway`, and `testdata/lateness.txt` in `internal/core/permit`.
+- **A second cause,** traced in a run that lost 5 leases: only a renewal carries the request for patience. The node sent sessions away at once, and their client was then so busy that five sent no renewal within their TTL.
+  The node now waits for one more renewal of each session, or for 1 s, before it sends any away.
+- **Cost:** a stop takes up to 0.2 s longer, or 1 s if a session has just fallen silent. An owner that dies while its node stops keeps its records for up to 6 s. A node whose sessions have nowhere to go takes the whole 3 s to stop.
+- **Tests:** `TestAStoppingNodeRenewsASessionUntilItHasMoved` and `TestAStoppingNodeSendsNobodyAwayWhileAnotherMayYetRenew` in `internal/node/gateway`, and `testdata/lateness.txt` in `internal/core/permit`.

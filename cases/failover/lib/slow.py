@@ -49,3 +49,13 @@ def owners_beside_slow_leader(impair: Callable[[Fleet, str], None], size: int) -
     later = max(gap for gap, ended in gaps if ended > 15)
     print("the leader was", leader, "and is", f.json("locate", "r0-s0/k").get("leader"))
     verdict(lost or later > 2, f"leases lost: {lost}; longest with no write: {max(gaps)[0]:.1f} s, and after the first 15 s {later:.1f} s")
+
+
+def large_records(f: Fleet, count: int, pool: str = "") -> tuple[Controller, str, list[str]]:
+    """Makes records of 1 MB. Returns their owner, a distant site with no voter of their cell, and their keys."""
+    leader, voters = f.cell("r0-s0/radio")
+    keys = [f"r0-s0/large/{i}" for i in range(count)]
+    owner = f.controller("owner", leader, pool=pool, write=1_000_000, pause="1h")
+    owner.take(*keys)
+    need(until(lambda: len(owner.keys("written")) == count, 30), "the values were not written")
+    return owner, next(s for s in f.but(*voters) if not s.startswith("r0")), keys
