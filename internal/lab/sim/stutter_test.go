@@ -68,3 +68,13 @@ func TestBlipsStillPutOffTheSuccessorOfADeafStarvedLeader(t *testing.T) {
 	})
 	require.Greater(t, slowest, leaderWithin, "the known issue is gone")
 }
+
+// The leader waits 7.5 s for its connections.
+func TestStarvedFollowersTooWaitOnlyOnceForALeaderWithoutTCP(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.starve(300 * time.Millisecond)
+		old := s.cell.leader()
+		s.clog(old, time.Minute)
+		s.await(10500*time.Millisecond, "another leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != old })
+	})
+}

@@ -100,11 +100,11 @@ func (d *Detector) LeaderSlow() bool {
 	return p != nil && (p.Heartbeat.Slow || p.RoundTrip() > SlowCommit)
 }
 
-// LeaderGaveUp reports whether the leader has said that it hears neither a majority nor this replica. A starved one
+// LeaderGaveUp reports whether the leader has said that it has no majority. A starved one
 // says so only after its own patience, so its followers owe it no more.
 func (d *Detector) LeaderGaveUp() bool {
 	p := d.peer(d.leader.site)
-	return p != nil && !p.Heartbeat.Leading && !p.Heartbeat.InTouch && !p.Heartbeat.HearsYou
+	return p != nil && !p.Heartbeat.Leading && !p.Heartbeat.InTouch
 }
 
 // LeaderIsGone reports whether the leader's machine has refused a connection since its last heartbeat.
