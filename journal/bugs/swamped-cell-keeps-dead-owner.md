@@ -14,7 +14,7 @@
   In those that we read, the stuttering leader counted as swamped, and the lossy owners' own late touches were its excuse for ending none of them.
 - **Fix:** `permit/patience.go` replaces the excused time, the eighth of time for a cell that is behind, and the rule that cut them short. Service counts whenever the cell commits, and patience for load ends with the permit.
   A session outlasts that, by up to a minute, only if it shows life, the cell is swamped, and its node is starved like most others or four nodes that lose no packets are late. Touches say whether their node is lossy or starved.
-- **Cost:** a swamped cell that sees late touches waits 3 s after a withdrawal even in its first seconds of being so. A healthy owner that its sponsors miss for 3 s can now be evicted in an overload.
+- **Cost:** a swamped cell that sees late touches waits 3 s after a withdrawal even in its first seconds of being so. A healthy owner that its sponsors miss for 3 s can now be evicted in an overload. So can one whose touches alone are late, or whose cell is starved on a machine that is not full.
 - **Left:** an owner that shows such life and saves nothing is waited for. So is a dead one whose sponsors died with it (`TestASwampedCellStillWaitsForAnOwnerThatNobodyMisses`).
 - **Test:** `TestPatienceEndsWithThePermitUnlessASessionShowsLife`. It replaces four tests, two of which demanded waits past 15 s.
 
@@ -25,3 +25,4 @@
 | A starved node reports no loss | 0, 0, 0 | With one lossy lane counting, 1 of 28 failed: the report was stuck in TCP |
 | Any failing panel counts as loss, and forfeits the patience | 3, 2 | 1 of 21 failed, on swamped cores |
 | A starved node's own word, or four late nodes | 0, 0, 0 | 2 of 16 failed, with eight at once on two cores: one stall of the lossy node excused it |
+| **The fix** | SQUEEZE | 30 of 30 passed on full cores, within 14.4 s |

@@ -28,6 +28,8 @@ type link struct {
 	workBy time.Duration
 	// Until sparedUntil it may make up for an outage of the cell.
 	sparedUntil time.Duration
+	// outage is the longest that the cell has told of since the session last gained time.
+	outage time.Duration
 	// overtook says that its last touch passed a write that has been waiting since before a loss.
 	overtook bool
 	// arrivedAt is when the session came from another node, or Never. It has been confirmed without a break since believedSince.
@@ -293,7 +295,9 @@ func (l *link) answered(now time.Duration, asked *held, said times) {
 	if l.answeredAt == Never && l.arrivedAt != Never && s.broughtBy == Never {
 		l.workBy = min(l.workBy, asked.sentAt+said.left)
 	}
-	if said.outlives(asked, s.broughtBy) {
+	l.outage = max(l.outage, said.down)
+	before := max(l.workBy, l.sparedUntil)
+	if l.outlives(now, asked, s.broughtBy) {
 		l.sparedUntil = now + permitTime - touchEvery
 	}
 	switch {
@@ -303,11 +307,20 @@ func (l *link) answered(now time.Duration, asked *held, said times) {
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl), now-said.unwritten+permitTime)
 	case !l.lossy() || l.panel.mends(now) && now-asked.since < touchGap:
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
-	case isNew || said.outlives(asked, l.workBy):
+	case isNew || l.outlives(now, asked, l.workBy):
 		l.workBy = max(l.workBy, now+permitTime-touchEvery)
+	}
+	if max(l.workBy, l.sparedUntil) > max(before, now+trialTime) {
+		l.outage = 0
 	}
 	l.answeredAt = now
 	l.anchors.add(anchor{said.index, asked.sentAt, now - asked.sentAt, asked.start})
+}
+
+// outlives reports whether the session is still attached after its time was up, and an outage of the cell is why.
+// After one as short as an election, the cell may just be about to end it.
+func (l *link) outlives(now time.Duration, asked *held, workBy time.Duration) bool {
+	return l.outage >= 2*touchEvery && now > workBy || l.outage >= 2*touchGap && asked.sentAt-2*touchGap > workBy
 }
 
 // visitEnds is how long a guest has to work: what its own node has left it, unless the cell has been down meanwhile.

@@ -181,3 +181,14 @@ func TestAnOwnerOutlivesAnOutageThatEndsWithHeavyLoss(t *testing.T) {
 		require.False(t, s.ended, "after %v\n%s", outage, &s.story)
 	}
 }
+
+// The first touch after the outage is a stale trial, which the cell cannot date and so takes for a good one.
+func TestAnOwnerOnALossyWayOutlivesAnOutageThatItIsToldOfOnce(t *testing.T) {
+	for outage := 7 * time.Second; outage <= 14*time.Second; outage += period {
+		s := newStage(t)
+		for _, command := range []string{"start 1.7s", "run 5s", "lossy", "cell leaderless", "run " + outage.String(), "restart cell", "cell serves", "run 30s"} {
+			s.play(strings.Fields(command))
+		}
+		require.False(t, s.ended, "after %v\n%s", outage, &s.story)
+	}
+}

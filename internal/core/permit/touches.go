@@ -165,14 +165,9 @@ type times struct {
 	unwritten, left, down time.Duration
 }
 
-// outlives reports whether the session is still attached well after its time was up, and an outage of the cell is why.
-func (t times) outlives(asked *held, workBy time.Duration) bool {
-	return t.down >= 2*touchGap && asked.sentAt-2*touchGap > workBy
-}
-
-// timesOf takes the longest for those that the cell does not give.
+// timesOf takes a cell that gives none to have a whole permit, and to have had an election.
 func timesOf(answer *wire.Touched, i int) times {
-	said := times{index: answer.Index, left: Longest, down: Longest}
+	said := times{index: answer.Index, left: Longest, down: 2 * touchGap}
 	if i < len(answer.UnwrittenMs) {
 		said.unwritten = milliseconds(answer.UnwrittenMs[i])
 	}
