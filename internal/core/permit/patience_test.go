@@ -167,3 +167,15 @@ func TestAnOldWithdrawalCountsWhileTouchesNameIt(t *testing.T) {
 	}
 	require.True(t, s.ended, &s.story)
 }
+
+func TestOnlyACutRenewsAStarvedCellsPatience(t *testing.T) {
+	for state, ended := range map[string]bool{"leaderless": true, "isolated": false} {
+		s := newStage(t)
+		s.start(limits.DefaultTTL)
+		s.register.Starved = true
+		for _, command := range []string{"run 12s", "cut node cell", "cell " + state, "run 7s", "cell serves", "run 5s"} {
+			s.play(strings.Fields(command))
+		}
+		require.Equal(t, ended, s.ended, state)
+	}
+}

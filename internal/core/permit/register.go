@@ -27,8 +27,10 @@ type Register struct {
 	// Until unsureUntil, another voter may know of earlier ends than this one.
 	unsureUntil time.Duration
 	now         time.Duration
-	// outOfTouchAt is when the replica last heard no majority.
-	outOfTouchAt time.Duration
+	// The replica last heard a majority at inTouchAt, and none at outOfTouchAt.
+	inTouchAt, outOfTouchAt time.Duration
+	// away says that it has not served since it started, or was cut off for 3 s. Only then does promise 3 count anew.
+	away bool
 	// A touch last came late at lateTouchAt, and those of over fewLate nodes were last overdue at crowdLateAt.
 	lateTouchAt, crowdLateAt time.Duration
 	// Of the sessions that seem sound, so many were late and timely at the last judging.
@@ -40,7 +42,7 @@ type Register struct {
 	// served adds up the time for which the cell has been serving.
 	served  time.Duration
 	service service
-	// servedAt is when it last did. It last began to at resumedAt, and after a start or a long outage at returnedAt.
+	// servedAt is when it last did. It last began to at resumedAt, and after being away at returnedAt.
 	servedAt, resumedAt, returnedAt time.Duration
 	serving                         bool
 }
@@ -127,7 +129,8 @@ const (
 func NewRegister(now time.Duration) *Register {
 	return &Register{
 		entries: map[lease.SessionID]*entry{}, departed: map[lease.SessionID]*departure{}, unsureUntil: longAgo,
-		now: now, servedAt: now, resumedAt: longAgo, outOfTouchAt: longAgo, lateTouchAt: longAgo, crowdLateAt: longAgo, lateAfter: 2 * touchGap,
+		now: now, servedAt: now, resumedAt: longAgo, inTouchAt: now, away: true,
+		outOfTouchAt: longAgo, lateTouchAt: longAgo, crowdLateAt: longAgo, lateAfter: 2 * touchGap,
 	}
 }
 
@@ -141,7 +144,10 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 		r.dropDepartures()
 	}
 	r.now = now
-	if !inTouch {
+	if inTouch {
+		r.inTouchAt = now
+	} else {
+		r.away = r.away || r.outOfTouchAt-r.inTouchAt >= touchEvery
 		r.outOfTouchAt = now
 	}
 	if serving && r.serving {
@@ -155,9 +161,10 @@ func (r *Register) SetTime(now time.Duration, inTouch, serving bool) {
 		}
 	}
 	if serving && !r.serving {
-		if r.resumedAt == longAgo || now-r.servedAt >= settleTime {
+		if r.away {
 			r.returnedAt = now
 		}
+		r.away = false
 		r.resumedAt = now
 	}
 	if serving {
