@@ -27,8 +27,11 @@ Other work filled the machine's other cores, by varying amounts. Every run is li
 | Before | 4; 1,257 |
 | Pings for touches, with a profiler | 6 |
 | And the budget of patience, beside other tests on the same cores | 3,753 |
-| All of the table | RUNS |
+| All of the table | 5; 1,249; 1,252 |
 
-**Left.** A client that is in doubt tries other nodes. At each, its first touches ask for no time or for a trial, and a useful permit takes three commits in a row. A starved cell needs seconds for each, and can end the session first.
+**The drill still fails.** Each of the last two runs lost one controller's records, 3.4 and 6.5 s after the cell had a leader, going by the first expiries that were proposed. Those runs were not traced.
+In the traced one, samples of a voter that had not been reached for 8 s fell to 498, from 2,734 and 9,834 in two earlier runs.
+
+The earlier traces point to what is left. A client that is in doubt tries other nodes. At each, its first touches ask for no time or for a trial, and a useful permit takes three commits in a row. A starved cell needs seconds for each, and can end the session first.
 
 `kestrel drill blackout` also cuts the controllers' power. With the same flags and only the pings for touches, it passed its one run: every record was written again 26 s after the nodes had started, and none moved twice.
