@@ -14,6 +14,6 @@
 - **A second cause,** traced in a run that lost 5 leases: only a renewal carries the request for patience. The node sent sessions away at once, and their client was then so busy that five sent no renewal within their TTL.
   The node now waits for one more renewal of each session, or for 1 s, before it sends any away.
   With two copies on two cores, 1 run of 5 lost leases before that, and 1 of 17 after. That one lost 320, and was not traced.
-  With builds, simulations and a flood of searches on those cores too, at least 6 runs of 10 failed, and the six that we read had lost leases even before the stop.
+  With builds, simulations and a flood of searches on those cores too, at least 6 runs of 10 failed, and five of those had expiries even before the stop.
 - **Cost:** a stop takes up to 0.2 s longer, or 1 s if a session has just fallen silent. An owner that dies while its node stops keeps its records for up to 6 s. A node whose sessions have nowhere to go takes the whole 3 s to stop.
 - **Tests:** `TestAStoppingNodeRenewsASessionUntilItHasMoved` and `TestAStoppingNodeSendsNobodyAwayWhileAnotherMayYetRenew` in `internal/node/gateway`, and `testdata/lateness.txt` in `internal/core/permit`.
