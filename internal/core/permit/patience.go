@@ -123,6 +123,15 @@ func (r *Register) servedWhileDue(e *entry) bool {
 	return served >= settleTime && (r.served-e.servedWhenHeard >= 2*touchGap || r.now-e.dueAt-served < touchEvery)
 }
 
+// outageOf is downSinceDue, and stays so for 4 s after a touch has ended that. The touch may have been another node's.
+func (r *Register) outageOf(e *entry) time.Duration {
+	if down := r.downSinceDue(e); down >= e.outage || r.now >= e.outageToldUntil {
+		e.outage = down
+		e.outageToldUntil = r.now + settleTime
+	}
+	return e.outage
+}
+
 // downSinceDue is for how long the session's next touch has been due in vain, unless it has had its chance all the same.
 // A replica that has just started cannot know.
 func (r *Register) downSinceDue(e *entry) time.Duration {

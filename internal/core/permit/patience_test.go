@@ -179,3 +179,14 @@ func TestOnlyACutRenewsAStarvedCellsPatience(t *testing.T) {
 		require.Equal(t, ended, s.ended, state)
 	}
 }
+
+func TestEachNodeOfASessionIsToldOfAnOutage(t *testing.T) {
+	s := newStage(t)
+	for _, command := range []string{"start 1.7s", "run 5s", "cell leaderless", "run 10s"} {
+		s.play(strings.Fields(command))
+	}
+	for holder := range uint64(2) {
+		_, downMs := s.register.Touch(s.session, &wire.Touch{Holder: holder + 1}, &wire.Touch_Session{LastsMs: 4000}, s.register.now)
+		require.Greater(t, milliseconds(downMs), 2*touchEvery)
+	}
+}

@@ -73,6 +73,8 @@ type entry struct {
 	aliveAt, lossyUntil time.Duration
 	// seen says that it was not just replayed, and starved is what it said of its node.
 	seen, starved bool
+	// Its nodes are told of an outage of the cell until outageToldUntil.
+	outage, outageToldUntil time.Duration
 	// provenUntil is when the session's touches stop showing that it could act on a grant.
 	provenUntil     time.Duration
 	narrow, dropped bool
@@ -205,7 +207,7 @@ func (e *entry) expect(dueAt time.Duration) {
 func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.Touch_Session, loggedAt time.Duration) (leftMs, downMs uint32) {
 	assert(loggedAt <= r.now, "an entry is logged before it is applied")
 	e := r.entry(session)
-	down := r.downSinceDue(e)
+	down := r.outageOf(e)
 	e.through = max(e.through, session.Touched)
 	sentBy := e.byNumber(touch, r.byAnchor(session.Touched, part, loggedAt))
 	permit := saved{ends: sentBy + withDrift(milliseconds(part.LastsMs)), holder: touch.Holder, number: touch.Number}
