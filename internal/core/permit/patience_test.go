@@ -190,3 +190,15 @@ func TestEachNodeOfASessionIsToldOfAnOutage(t *testing.T) {
 		require.Greater(t, milliseconds(downMs), 2*touchEvery)
 	}
 }
+
+func TestOneSponsorAtSeveralPostsEndsAPermitAlone(t *testing.T) {
+	r, session := NewRegister(0), lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 1}
+	r.Copy(slices.Values([]lease.Session{session}))
+	r.Touch(session, &wire.Touch{Holder: 1}, &wire.Touch_Session{LastsMs: 10_000, Supports: []uint64{1, 1, 1}}, 0)
+	for now := time.Duration(0); now <= 2*time.Second; now += period {
+		r.SetTime(now, true, true)
+	}
+	r.Hear(&wire.Withdrawal{Sessions: []uint64{1}, Supports: []uint64{1}, LeftUs: []uint32{0}})
+	verdicts, _ := r.Judge(0)
+	require.Len(t, verdicts, 1)
+}

@@ -68,11 +68,13 @@ func (r *Register) forget(retraction *wire.Withdrawal) {
 	}
 }
 
-// sharesSilence reports whether another of the permit's sponsors still missed the session when a withdrawal's silence began.
-// If not, that one's retraction may have been lost, unless the node has since named its support again.
+// sharesSilence reports whether two of the permit's supports were still withdrawn when the last withdrawal's silence began.
+// If not, a retraction may have been lost, unless the node has since named that support again. One sponsor may give several.
 func (e *entry) sharesSilence(last notice) bool {
-	return slices.ContainsFunc(e.notices, func(n notice) bool {
-		stands := n.toldAt >= last.until-e.ttl || e.touchedAt > n.at+touchGap
-		return n.withdrawn && n.support != last.support && stands && slices.Contains(e.newestNamed().names, n.support)
+	return Never != e.second(e.newestNamed(), func(n notice) time.Duration {
+		if n.withdrawn && (n.support == last.support || n.toldAt >= last.until-e.ttl || e.touchedAt > n.at+touchGap) {
+			return n.at
+		}
+		return Never
 	})
 }
