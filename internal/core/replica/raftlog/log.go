@@ -60,6 +60,9 @@ type spill struct {
 	keptAfter uint64
 	// spans has only a position at first, after which the entries begin. It is empty if there are none.
 	spans []span
+	// terms has a position, and then the spans that have left the memory since, awaited or not. A peer that
+	// was silent for a while may await them again. Their sizes are not counted.
+	terms []span
 	// read is what the disk last returned.
 	read []*raftpb.Entry
 }
@@ -77,6 +80,22 @@ func (s *spill) covers(index uint64) bool {
 func (s *spill) spanOf(index uint64) int {
 	i, _ := slices.BinarySearchFunc(s.spans, index, func(r span, index uint64) int { return cmp.Compare(r.last, index) })
 	return i
+}
+
+// noteTerms takes the entries that leave the memory, and the position that they follow.
+func (s *spill) noteTerms(edge span, leaving []*raftpb.Entry) {
+	if len(s.terms) == 0 || s.terms[len(s.terms)-1] != edge {
+		s.terms = []span{edge}
+	}
+	for _, entry := range leaving {
+		if n := len(s.terms); n == 1 || s.terms[n-1].term != entry.GetTerm() {
+			s.terms = append(s.terms, span{term: entry.GetTerm()})
+		}
+		s.terms[len(s.terms)-1].last = entry.GetIndex()
+	}
+	for len(s.terms) > 1 && s.terms[1].last <= s.keptAfter {
+		s.terms = s.terms[1:]
+	}
 }
 
 // SpilledBytes is the size of the entries that are only on disk.
@@ -129,14 +148,20 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 func (l *Log) Spill(leaving []*raftpb.Entry, awaited uint64) {
 	s := &l.spill
 	first, _ := l.MemoryStorage.FirstIndex()
-	if last := first - 1 + uint64(len(leaving)); awaited >= last || awaited < s.keptAfter {
+	term, err := l.Term(first - 1)
+	must(err)
+	edge := span{last: first - 1, term: term}
+	s.noteTerms(edge, leaving)
+	if last := edge.last + uint64(len(leaving)); awaited >= last || awaited < max(s.keptAfter, s.terms[0].last) {
 		s.spans, s.read = nil, nil
 		return
 	}
 	if len(s.spans) == 0 {
-		term, err := l.Term(first - 1)
-		must(err)
-		s.spans = []span{{last: first - 1, term: term}}
+		s.spans = []span{edge}
+	}
+	if start := s.spans[0].last; awaited < start {
+		earlier := slices.IndexFunc(s.terms, func(each span) bool { return each.last >= start })
+		s.spans = slices.Concat(s.terms[:earlier], s.spans)
 	}
 	for i, entry := range leaving {
 		if i == 0 || entry.GetTerm() != leaving[i-1].GetTerm() {
