@@ -20,6 +20,7 @@ A verdict is from reading, unless a run is named.
 | `TestASwampedCellEndsASessionThatItsSponsorsMiss`, `TestAStarvedCellWaitsLongerOnlyIfMostSessionsAreLate` | Replaced by one table. Four rows that demanded a wait of over 18 s, or for ever, now demand an end with the permit | **Reversed on purpose:** those waits broke promise 3. Every row has a successor with an exact time. A live owner is now less safe in an overload, which [the fix](bugs/swamped-cell-keeps-dead-owner.md) gives as its cost |
 | The scripted node of the permits' lossy tests | Dates its wait by a write's sending, not its answer | As strict. The real node changed in the same way, and has its own test. The old seeds must now meet the 15 s |
 | `TestLongerStallsOfAllNodesStillPutOffAFailover` | Stalls of 2.5 s, not 1.6 | Stricter. Another test demands the 15 s at 1.6 |
+| The drills' new rule that bystanders are served | `heavy-load-faults` was exempted after it failed on swamped cores | Stricter than 0.6.0, which had no such rule. But that exemption is untraced, and only the general known issue of overload names it |
 | The simulator's rule that answers are true | Leaves out two new fields, which a replica fills from its own clock | As strict for all that it covered |
 | `media/wrong-vouch-after-move-lowers-fence`; tests of eras, full disks, failed syncs and the guard | New options, arguments or helpers | The same |
 
@@ -47,3 +48,19 @@ Two excuses stay, because the product is right where they apply. A session that 
 A place in a queue that was [withdrawn](bugs/checker-counts-withdrawn-place.md) is owed no turn.
 
 Port probing and the sidecar's protocol still have no model. Tests that need root or namespaces still skip without them; CI has both.
+
+## How near the cases come to their limits
+
+715 cases ran while the fixes were being made, on several builds, mostly once each and five to eight at a time on three cores. CI gives two cases four cores. No program panicked.
+
+| Case of `failover/` | Seconds, of 15 | Why |
+|---|---|---|
+| `one-slow-disk-delays-failover` | 14.1 to 14.9 in 45 runs | A TTL of 10 s and up to two syncs of 2.5 s. The margin is only the phase of those syncs |
+| `long-ttl-hardly-hears` | 12.5 to 14.4 | Its loss is random |
+| `stutter-delays-later-failover`, `cut-waiters-fail-one-by-one`, `leaders-death-excuses-cut-owner` | 13.2 to 14.0 | |
+
+`permits/stuttering-pair-excuses-lossy-owner` took 15.9 s in one run of four. After [the new rule of patience](bugs/swamped-cell-keeps-dead-owner.md#the-second-fix) it took at most 13.6 s in 16.
+
+Three more cases failed once each while the cores were full, and passed on later runs. That suggests overload, and none was traced further:
+`clients/own-connections-leave-no-spare` lost 9 leases, `clients/agents-keep-sessions-out` lost 2, and `moves/controllers-start-at-once` had 124 calls fail.
+Six others gave no verdict until they had fewer neighbours.
