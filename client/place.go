@@ -29,6 +29,8 @@ const (
 	placeRefusals = 8
 	// Once an attempt has taken this share of the call's time, or of the default timeout, other homes are tried beside it.
 	placeShare = 3
+	// That patience halves with each such attempt, down to placeLeastPatience.
+	placeLeastPatience = 100 * time.Millisecond
 )
 
 // Place finds a host that matches a query and has enough left, and does [Session.Reserve] there. With an order it
@@ -242,6 +244,8 @@ func (p *placing) try(ctx context.Context, host Host) (*Lease, error) {
 	}
 	// The attempt goes on, since all homes may be as slow.
 	p.slow[home] = true
+	// One dead cell may have many homes.
+	p.patience = max(p.patience/2, min(p.patience, placeLeastPatience))
 	go func() {
 		select {
 		case p.late <- <-ended:

@@ -98,11 +98,12 @@ func TestPlacingWithLittleTimeTriesOtherHomesBesideASilentOne(t *testing.T) {
 		host    string
 		err     error
 	}{
-		"dead free": {timeout: time.Second, host: "free0"},
-		"far dead":  {timeout: 7 * time.Second, host: "far0"},
-		"far quota": {timeout: 7 * time.Second, host: "far0"},
-		"far full":  {timeout: 7 * time.Second, host: "far0"},
-		"dead full": {timeout: 7 * time.Second, err: ErrUnknown},
+		"dead free":                   {timeout: time.Second, host: "free0"},
+		"dead far remote yonder free": {timeout: 4 * time.Second, host: "free0"},
+		"far dead":                    {timeout: 7 * time.Second, host: "far0"},
+		"far quota":                   {timeout: 7 * time.Second, host: "far0"},
+		"far full":                    {timeout: 7 * time.Second, host: "far0"},
+		"dead full":                   {timeout: 7 * time.Second, err: ErrUnknown},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			search := func(ctx context.Context, q Query) (*Answer, error) {
