@@ -19,12 +19,15 @@ func TestOnlyAClustersFirstRestoreAddsQuotas(t *testing.T) {
 	}
 }
 
-func TestOnlyAHomeThatServesRecordsIsFilledByAnotherEdition(t *testing.T) {
+func TestOnlyAHomeThatHasServedRecordsIsFilledByAnotherEdition(t *testing.T) {
 	const source, floor = 99, 1 << 44
 	earlier := stamp(source, floor) + 5
 	require.True(t, filledBy(&wire.HomeState{Source: earlier, Records: 1}, source, floor, 6))
 	require.False(t, filledBy(&wire.HomeState{Source: earlier, Records: 1}, source, floor, 0), "without its changes it is another backup")
 	require.False(t, filledBy(&wire.HomeState{Source: earlier, Records: 1}, source, 2*floor, 6))
 	require.False(t, filledBy(&wire.HomeState{Source: earlier, Records: 1, Restoring: true}, source, floor, 6))
-	require.False(t, filledBy(&wire.HomeState{Source: earlier}, source, floor, 6))
+	require.True(t, filledBy(&wire.HomeState{Source: earlier}, source, floor, 6), "clients have emptied it")
+	leftEmpty := stamp(source, floor) + editionOf(&kestrelv1.BackupHome{Edition: 5})
+	require.False(t, filledBy(&wire.HomeState{Source: leftEmpty}, source, floor, 6))
+	require.True(t, filledBy(&wire.HomeState{Source: leftEmpty, Records: 1}, source, floor, 6))
 }

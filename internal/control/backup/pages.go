@@ -43,18 +43,27 @@ func filledBy(state *wire.HomeState, source, floor, edition uint64) bool {
 	return state.GetSource() == stamp(source, attemptOf(state, source, floor))+edition || edition > 0 && servesAnEdition(state, source, floor)
 }
 
-// servesAnEdition reports whether a home serves records from any edition of a followed backup, whose number is added to the stamp.
+// servesAnEdition reports whether a home has served records since its restore from any edition of a followed backup, whose number is added to the stamp.
 // It is then left as it is, though the follower may have saved more since.
 func servesAnEdition(state *wire.HomeState, source, floor uint64) bool {
-	const mostEditions = 1 << 32
 	edition := state.GetSource() - stamp(source, floor)
-	return state.GetRecords() > 0 && !state.Restoring && edition > 0 && edition < mostEditions
+	return state != nil && !state.Restoring && edition > 0 && (edition < emptyEdition || edition == emptyEdition && state.Records > 0)
+}
+
+// emptyEdition stands for any that has no records, so that such a home differs from one that clients have emptied.
+const emptyEdition = 1 << 32
+
+func editionOf(home *kestrelv1.BackupHome) uint64 {
+	if home.Edition > 0 && home.Records == 0 {
+		return emptyEdition
+	}
+	return home.Edition
 }
 
 // otherEditions lists the homes that a restore leaves at another moment than its file's.
 func (s *survey) otherEditions(homes []*kestrelv1.BackupHome, source, floor uint64) (names []string) {
 	for _, home := range homes {
-		if state := s.holders[home.Name].state; servesAnEdition(state, source, floor) && state.Source != stamp(source, floor)+home.Edition {
+		if state := s.holders[home.Name].state; servesAnEdition(state, source, floor) && state.Source != stamp(source, floor)+editionOf(home) {
 			names = append(names, home.Name)
 		}
 	}
@@ -79,7 +88,7 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 		}
 		attempt := attemptOf(state, source, intake.Floor)
 		// The revision leaps too, so a watcher that resumes from before is told to list again.
-		page := &wire.ExportPage{Source: stamp(source, attempt) + home.Edition, Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
+		page := &wire.ExportPage{Source: stamp(source, attempt) + editionOf(home), Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
 		if present := s.holders[home.Name].state; present != nil && present.Phase == wire.HomeState_SERVING {
 			page.Revision = max(page.Revision, present.Revision+refillLeap)
 		}
@@ -98,7 +107,7 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 		case state.Phase == wire.HomeState_REFUSED:
 			return refusef("%v is no longer to take home %s: try again", cell, home.Name)
 		case state.Restoring && !home.Lost:
-			open[i] = &kestrelv1.Intake_Home{Name: home.Name, Cell: uint64(cell), Epoch: state.Epoch, Installed: state.Installed, Attempt: attempt, Edition: home.Edition}
+			open[i] = &kestrelv1.Intake_Home{Name: home.Name, Cell: uint64(cell), Epoch: state.Epoch, Installed: state.Installed, Attempt: attempt, Edition: editionOf(home)}
 		}
 		return nil
 	})
