@@ -67,9 +67,9 @@ func (r *Register) holdsTouchOf(e *entry) bool {
 }
 
 // showsLife needs a session that has reached the cell since this replica began to serve. Its sponsors must not have
-// missed it for 3 s. If most touches are late, it is enough that it sent one within a permit's time.
+// missed it for 3 s, or it must have sent a touch within a permit's time.
 func (r *Register) showsLife(e *entry) bool {
-	heard := r.now-touchEvery < e.unsoundSince(r.now) || r.late > r.timely && r.now-e.aliveAt < permitTime
+	heard := r.now-touchEvery < e.unsoundSince(r.now) || r.now-e.aliveAt < permitTime
 	return e.seen && heard
 }
 
