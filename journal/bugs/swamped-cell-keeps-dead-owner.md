@@ -25,4 +25,5 @@
 | A starved node reports no loss | 0, 0, 0 | With one lossy lane counting, 1 of 28 failed: the report was stuck in TCP |
 | Any failing panel counts as loss, and forfeits the patience | 3, 2 | 1 of 21 failed, on swamped cores |
 | A starved node's own word, or four late nodes | 0, 0, 0 | 2 of 16 failed, with eight at once on two cores: one stall of the lossy node excused it |
-| **The fix** | SQUEEZE | 30 of 30 passed on full cores, within 14.4 s |
+| That word only if most nodes are starved | 0, 1, 0 | 30 of 30 passed on full cores, within 14.4 s. So did 10 of 10 without any fix, within 14.9 s |
+| **And any touch of the last 10 s shows life** | 0, 0, 0, 0 | Only in CI |
