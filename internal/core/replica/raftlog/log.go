@@ -63,7 +63,7 @@ type spill struct {
 	// terms has a position, and then the spans that have left the memory since, awaited or not. A peer that
 	// was silent for a while may await them again. Their sizes are not counted.
 	terms []span
-	// read is what the disk last returned.
+	// read is what the disk last returned. It may end in entries that a later term has replaced.
 	read []*raftpb.Entry
 }
 
@@ -80,6 +80,14 @@ func (s *spill) covers(index uint64) bool {
 func (s *spill) spanOf(index uint64) int {
 	i, _ := slices.BinarySearchFunc(s.spans, index, func(r span, index uint64) int { return cmp.Compare(r.last, index) })
 	return i
+}
+
+// hasRead reports whether read has an entry. Only its index and its term together name one.
+func (s *spill) hasRead(index, term uint64) bool {
+	if len(s.read) == 0 || s.read[0].GetTerm() != term {
+		return false
+	}
+	return index-s.read[0].GetIndex() < uint64(len(s.read))
 }
 
 // noteTerms takes the entries that leave the memory, and the position that they follow.
@@ -128,14 +136,15 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if !spill.covers(from-1) || !spill.covers(from) {
 		return l.MemoryStorage.Entries(from, to, maxBytes)
 	}
-	if len(spill.read) == 0 || from-spill.read[0].GetIndex() >= uint64(len(spill.read)) {
-		if spill.read = l.readDisk(from, spill.spans[spill.spanOf(from)].term); len(spill.read) == 0 {
+	wanted := spill.spans[spill.spanOf(from)]
+	if !spill.hasRead(from, wanted.term) {
+		if spill.read = l.readDisk(from, wanted.term); !spill.hasRead(from, wanted.term) {
 			spill.spans = nil
 			return nil, raft.ErrCompacted
 		}
 	}
 	entries, count := spill.read[from-spill.read[0].GetIndex():], 1
-	to = min(to, spill.spans[spill.spanOf(from)].last+1)
+	to = min(to, wanted.last+1)
 	for bytes := len(entries[0].Data); count < len(entries) && from+uint64(count) < to; count++ {
 		if bytes += len(entries[count].Data); uint64(bytes) > maxBytes {
 			break

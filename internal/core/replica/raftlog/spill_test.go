@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +26,25 @@ func TestEntriesThatAreAwaitedAgainHaveTheirOwnTerms(t *testing.T) {
 			require.Equal(t, entry.GetTerm(), term, "entry %d", entry.GetIndex())
 		}
 	}
+}
+
+func TestEntriesThatWereReplacedAreNotReadBack(t *testing.T) {
+	entry := func(index, term uint64) *raftpb.Entry { return &raftpb.Entry{Index: &index, Term: &term} }
+	// The disk still has entries 3 to 5 of term 1, which were never committed.
+	written := []*raftpb.Entry{entry(1, 1), entry(2, 1), entry(3, 1), entry(4, 1), entry(5, 1), entry(3, 2), entry(4, 3), entry(5, 3), entry(6, 3)}
+	log := New(func(index, term uint64) []*raftpb.Entry {
+		return slices.DeleteFunc(slices.Clone(written), func(e *raftpb.Entry) bool { return e.GetIndex() < index || e.GetTerm() != term })
+	})
+	require.NoError(t, log.Append(written[:5]))
+	require.NoError(t, log.Append(written[5:]))
+	committed := slices.Concat(written[:2], written[5:])
+	log.Spill(committed, 0)
+	require.NoError(t, log.Compact(6))
+	var sent []*raftpb.Entry
+	for len(sent) < len(committed) {
+		next, err := log.Entries(uint64(len(sent)+1), 7, math.MaxUint64)
+		require.NoError(t, err)
+		sent = append(sent, next...)
+	}
+	require.Equal(t, committed, sent)
 }
