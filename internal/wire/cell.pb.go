@@ -2587,7 +2587,9 @@ type Grant struct {
 	// For MOVING: how much of the session's capacity has left with the records that it had inherited.
 	Inherited uint32 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// The cell waits for Attach.heard to reach this grant. See SavedRecord.unheard.
-	Unheard       bool `protobuf:"varint,14,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard bool `protobuf:"varint,14,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// Only a renewal after its delivery counts as that. See Before.handed_by.
+	AwaitsRenewal bool `protobuf:"varint,15,opt,name=awaits_renewal,json=awaitsRenewal,proto3" json:"awaits_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2716,6 +2718,13 @@ func (x *Grant) GetInherited() uint32 {
 func (x *Grant) GetUnheard() bool {
 	if x != nil {
 		return x.Unheard
+	}
+	return false
+}
+
+func (x *Grant) GetAwaitsRenewal() bool {
+	if x != nil {
+		return x.AwaitsRenewal
 	}
 	return false
 }
@@ -4967,6 +4976,8 @@ type SessionRound struct {
 	SilentVoters uint32 `protobuf:"varint,4,opt,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
 	// For an expiry: a later session of its name that the leader hears.
 	Namesake uint64 `protobuf:"fixed64,5,opt,name=namesake,proto3" json:"namesake,omitempty"`
+	// For an expiry: namesakes at any site that the leader hears, for the handoffs of which the session never heard.
+	OtherNamesakes []uint64 `protobuf:"fixed64,61,rep,packed,name=other_namesakes,json=otherNamesakes,proto3" json:"other_namesakes,omitempty"`
 	// For a home that moves: the supports of the session's permits, and how long it may believe without them.
 	Supports []uint64 `protobuf:"fixed64,20,rep,packed,name=supports,proto3" json:"supports,omitempty"`
 	BareMs   uint32   `protobuf:"varint,21,opt,name=bare_ms,json=bareMs,proto3" json:"bare_ms,omitempty"`
@@ -5039,6 +5050,13 @@ func (x *SessionRound) GetNamesake() uint64 {
 		return x.Namesake
 	}
 	return 0
+}
+
+func (x *SessionRound) GetOtherNamesakes() []uint64 {
+	if x != nil {
+		return x.OtherNamesakes
+	}
+	return nil
 }
 
 func (x *SessionRound) GetSupports() []uint64 {
@@ -5349,6 +5367,8 @@ type SavedRecord struct {
 	Bequeathed bool `protobuf:"varint,22,opt,name=bequeathed,proto3" json:"bequeathed,omitempty"`
 	// The successor was named in a handoff, and comes before the queue.
 	Handed bool `protobuf:"varint,24,opt,name=handed,proto3" json:"handed,omitempty"`
+	// The session that handed it over, if by a bare name that fits another session too.
+	HandedBy uint64 `protobuf:"fixed64,141,opt,name=handed_by,json=handedBy,proto3" json:"handed_by,omitempty"`
 	// The size of the value. Absent from the records that 0.3.0 saved.
 	ValueBytes *uint32 `protobuf:"varint,23,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	// The episode in which the record left its last owner, until it has another.
@@ -5567,6 +5587,13 @@ func (x *SavedRecord) GetHanded() bool {
 	return false
 }
 
+func (x *SavedRecord) GetHandedBy() uint64 {
+	if x != nil {
+		return x.HandedBy
+	}
+	return 0
+}
+
 func (x *SavedRecord) GetValueBytes() uint32 {
 	if x != nil && x.ValueBytes != nil {
 		return *x.ValueBytes
@@ -5660,7 +5687,9 @@ type Before struct {
 	Acquired  uint64                 `protobuf:"fixed64,4,opt,name=acquired,proto3" json:"acquired,omitempty"`
 	LastOwner uint64                 `protobuf:"fixed64,5,opt,name=last_owner,json=lastOwner,proto3" json:"last_owner,omitempty"`
 	// For an unheard grant: the session from which an operator had revoked the record.
-	TakenFrom     uint64 `protobuf:"fixed64,150,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
+	TakenFrom uint64 `protobuf:"fixed64,150,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
+	// For an unheard grant: what was in SavedRecord.handed_by. The handoff is decided anew if the owner ends.
+	HandedBy      uint64 `protobuf:"fixed64,151,opt,name=handed_by,json=handedBy,proto3" json:"handed_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5733,6 +5762,13 @@ func (x *Before) GetLastOwner() uint64 {
 func (x *Before) GetTakenFrom() uint64 {
 	if x != nil {
 		return x.TakenFrom
+	}
+	return 0
+}
+
+func (x *Before) GetHandedBy() uint64 {
+	if x != nil {
+		return x.HandedBy
 	}
 	return 0
 }
@@ -7111,7 +7147,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\x12\x1a\n" +
 	"\bopenings\x18= \x01(\x04R\bopenings\x12\x1e\n" +
 	"\n" +
-	"quota_keys\x18\x96\x01 \x01(\tR\tquotaKeys\"\xb4\x03\n" +
+	"quota_keys\x18\x96\x01 \x01(\tR\tquotaKeys\"\xdb\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7127,7 +7163,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x12\x14\n" +
 	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tinherited\x18\r \x01(\rR\tinherited\x12\x18\n" +
-	"\aunheard\x18\x0e \x01(\bR\aunheard\",\n" +
+	"\aunheard\x18\x0e \x01(\bR\aunheard\x12%\n" +
+	"\x0eawaits_renewal\x18\x0f \x01(\bR\rawaitsRenewal\",\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
@@ -7398,13 +7435,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05dates\x18\x04 \x03(\x04R\x05dates\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bidentity\x18\a \x01(\tR\bidentity\"\xfc\x01\n" +
+	"\bidentity\x18\a \x01(\tR\bidentity\"\xa5\x02\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12#\n" +
 	"\rsilent_voters\x18\x04 \x01(\rR\fsilentVoters\x12\x1a\n" +
-	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\x12\x1a\n" +
+	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\x12'\n" +
+	"\x0fother_namesakes\x18= \x03(\x06R\x0eotherNamesakes\x12\x1a\n" +
 	"\bsupports\x18\x14 \x03(\x06R\bsupports\x12\x17\n" +
 	"\abare_ms\x18\x15 \x01(\rR\x06bareMs\x12\x1d\n" +
 	"\atouched\x18< \x01(\x04H\x00R\atouched\x88\x01\x01B\n" +
@@ -7439,7 +7477,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\xdf\b\n" +
+	" \x01(\bR\vsharesLease\"\xfd\b\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7467,7 +7505,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"bequeathed\x18\x16 \x01(\bR\n" +
 	"bequeathed\x12\x16\n" +
-	"\x06handed\x18\x18 \x01(\bR\x06handed\x12$\n" +
+	"\x06handed\x18\x18 \x01(\bR\x06handed\x12\x1c\n" +
+	"\thanded_by\x18\x8d\x01 \x01(\x06R\bhandedBy\x12$\n" +
 	"\vvalue_bytes\x18\x17 \x01(\rH\x00R\n" +
 	"valueBytes\x88\x01\x01\x12\x18\n" +
 	"\aepisode\x18\x19 \x01(\x04R\aepisode\x12\x1a\n" +
@@ -7486,7 +7525,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheard\x12<\n" +
 	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabellingB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
-	"\f_former_pool\"\xa7\x01\n" +
+	"\f_former_pool\"\xc5\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
@@ -7495,7 +7534,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"last_owner\x18\x05 \x01(\x06R\tlastOwner\x12\x1e\n" +
 	"\n" +
-	"taken_from\x18\x96\x01 \x01(\x06R\ttakenFrom\"\xdd\x06\n" +
+	"taken_from\x18\x96\x01 \x01(\x06R\ttakenFrom\x12\x1c\n" +
+	"\thanded_by\x18\x97\x01 \x01(\x06R\bhandedBy\"\xdd\x06\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +

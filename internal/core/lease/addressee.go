@@ -20,19 +20,25 @@ const (
 	atSite
 )
 
-// addressee finds the session that a handoff of some records of one owner means. Of those that are as near, it is
-// the newest: an older one is likely a dead predecessor that has not expired yet.
-func (s *State) addressee(handoff *wire.Release, lot []*record) (target *session) {
-	least, best := itself, itself
+// addressee finds the session that a handoff of some records of one owner means.
+func (s *State) addressee(handoff *wire.Release, lot []*record) *session {
+	least := itself
 	if handoff.NearOnly && s.has(nearNamesakes) {
 		least = atSite
 	}
+	return s.nearest(handoff.To, lot[0].owner.id, lot, least, anyone)
+}
+
+// nearest finds the ready session that fits a name best. Of those that are as near, it is
+// the newest: an older one is likely a dead predecessor that has not expired yet.
+func (s *State) nearest(name string, giver SessionID, lot []*record, least nearness, ready func(SessionID) bool) (target *session) {
+	best := itself
 	for _, c := range s.attached {
-		named := c.named(handoff.To) || c.origin == handoff.To && s.has(nearNamesakes)
-		if !named || !s.mayHold(c, lot...) {
+		named := c.named(name) || c.origin == name && s.has(nearNamesakes)
+		if !named || !ready(c.id) || !s.mayHold(c, lot...) {
 			continue
 		}
-		near := s.nearness(c, handoff.To, lot[0])
+		near := s.nearness(c, name, s.sessions[giver], lot[0].home)
 		if near < least {
 			continue
 		}
@@ -43,10 +49,11 @@ func (s *State) addressee(handoff *wire.Release, lot []*record) (target *session
 	return target
 }
 
-func (s *State) nearness(c *session, name string, r *record) nearness {
+// nearness takes nil for a giver that has gone.
+func (s *State) nearness(c *session, name string, giver *session, h *home) nearness {
 	site := c.Controller.BaseSite()
 	switch {
-	case c == r.owner.session && s.has(handoffsToNamesakes):
+	case c == giver && s.has(handoffsToNamesakes):
 		return itself
 	case !s.has(nearNamesakes):
 	case strings.Contains(name, "@"):
@@ -56,7 +63,7 @@ func (s *State) nearness(c *session, name string, r *record) nearness {
 		}
 	case c.Draining:
 		return drained
-	case site == r.owner.Controller.BaseSite(), site == r.home.Name:
+	case giver != nil && site == giver.Controller.BaseSite(), site == h.Name:
 		return atSite
 	}
 	return elsewhere

@@ -59,15 +59,50 @@ func TestAHandoffByNamePassesOverADrainedNamesake(t *testing.T) {
 	require.Equal(t, "c@far", c.ok(release(1, &wire.Release{Key: "h/1", Fence: fence, To: "c"})).Owner)
 }
 
-// This is a known issue. Only the leader knows who is silent, and an entry must do the same at every voter.
-func TestAHandoffStillPrefersASilentNearNamesakeToOneAtAThirdSite(t *testing.T) {
-	c := newCell(t)
-	fence := c.take(1, "h/1")
-	moved := standBy(28, 0)
-	moved.GetAttach().Controller.Site = "far"
-	c.ok(standBy(2, 0))
-	c.ok(moved)
-	c.ok(release(1, &wire.Release{Key: "h/1", Fence: fence, To: "c"}))
-	c.command(&wire.Command{Expire: c.expiry(2), Deal: deal()})
-	require.Empty(t, c.read("h/1").Owner)
+func TestAHandoffToADeadNearNamesakeGoesOnToOneAtAThirdSite(t *testing.T) {
+	const giver, near, far, heir = 54, 2, 28, 4
+	expire := func(c *testCell) { c.expireHearing(near, anyone) }
+	for name, test := range map[string]struct {
+		to   string
+		end  func(*testCell)
+		want string
+	}{
+		"an expiry": {"c", expire, "c@far"},
+		"a crash": {"c", func(c *testCell) {
+			crash := &wire.Detach{Attachment: c.sessions[near].Attachment, Crashed: true}
+			c.ok(&wire.Operation{Session: near, Kind: &wire.Operation_Detach{Detach: crash}})
+		}, "c@far"},
+		"not if the site was named": {"c@site", expire, "e@site"},
+		"not to a silent one, nor back": {"c", func(c *testCell) {
+			c.expireHearing(near, func(id SessionID) bool { return id != far })
+		}, "e@site"},
+		"not to a drained one": {"c", func(c *testCell) {
+			c.order(&wire.Drain{Controller: "c@far"})
+			expire(c)
+		}, "e@site"},
+		"not once it has arrived": {"c", func(c *testCell) {
+			heard := standBy(near, 0)
+			heard.GetAttach().Heard = c.records["h/b"].position
+			c.ok(heard)
+			expire(c)
+		}, "e@site"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCell(t)
+			moved := standBy(far, 0)
+			moved.GetAttach().Controller.Site = "far"
+			c.all(standBy(near, 0), standBy(heir, 2), createBundle(giver, "label", "h/a", "h/b"))
+			c.ok(moved)
+			// The handoff waits for the mate's release.
+			c.ok(release(giver, &wire.Release{Key: "h/a", Fence: c.read("h/a").Fence, To: test.to}))
+			c.restart()
+			c.ok(release(giver, &wire.Release{Key: "h/b", Fence: c.read("h/b").Fence}))
+			require.Equal(t, 2, c.held(near))
+			c.restart()
+			test.end(c)
+			c.restart()
+			c.command(&wire.Command{Deal: deal(heir)})
+			require.Equal(t, []string{test.want, test.want}, []string{c.read("h/a").Owner, c.read("h/b").Owner})
+		})
+	}
 }

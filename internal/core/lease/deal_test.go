@@ -198,8 +198,6 @@ func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
 	require.Less(t, table.reads, records/4)
 }
 
-func anyone(SessionID) bool { return true }
-
 func TestADealMatchesWholeHomesAndSpacesFrom060(t *testing.T) {
 	keys := []string{"h/a", "h2/a", "s.07/a", "s.eu.07/a"}
 	for format, want := range map[replica.Format][]string{

@@ -280,6 +280,7 @@ func TestAHandoffThatADeadSessionGotGoesOnToItsNamesake(t *testing.T) {
 func (c *testCell) expireHearing(session uint64, heard func(SessionID) bool) {
 	expiry := c.expiry(session)
 	expiry[0].Namesake = uint64(c.Namesake(SessionID(session), heard))
+	expiry[0].OtherNamesakes = c.OtherNamesakes(SessionID(session), heard)
 	c.command(&wire.Command{Expire: expiry})
 }
 

@@ -248,7 +248,8 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 		}
 		if detach.Crashed {
 			s.noteEnd(c, wire.Episode_CRASHED, nil)
-			s.forward(c, s.sessions[s.Namesake(c.id, func(SessionID) bool { return true })])
+			s.forward(c, s.sessions[s.Namesake(c.id, anyone)])
+			s.readdress(c, anyone)
 		} else {
 			// A session that closes is alive, and has what it was sent.
 			s.noteHeard(c, detach.Delivered)
@@ -293,7 +294,7 @@ func (s *State) leaveTo(c *session) {
 	if s.successorOf(c) == nil {
 		return
 	}
-	p := s.newPlan(func(SessionID) bool { return true })
+	p := s.newPlan(anyone)
 	c.records.Ascend(func(r *record) bool {
 		var lot []*record
 		if !r.recalled {

@@ -360,6 +360,7 @@ func (r *record) grantWith(value []byte) *wire.Grant {
 	return &wire.Grant{
 		Key: r.key, Fence: uint64(r.fence), Value: value, Version: r.version, Bundle: r.bundle,
 		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch, Unheard: r.unheard != nil,
+		AwaitsRenewal: r.unheard.GetHandedBy() != 0,
 	}
 }
 

@@ -11,6 +11,8 @@ type succession struct {
 	to SessionID
 	// inherits makes the successor an heir, and handed puts it before the queue.
 	inherits, handed bool
+	// by is the session that handed the record over, if by a bare name that fits another session too.
+	by SessionID
 }
 
 // leased returns the record if the caller holds it under the fence.
@@ -44,8 +46,12 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 			return failure(wire.Code_NO_TARGET, "no controller named %q can take %q", release.To, r.key)
 		}
 		result.Owner = target.name
+		next := succession{to: target.id, handed: true}
+		if s.ambiguous(release.To, target, lot) {
+			next.by = owner.id
+		}
 		for _, mate := range slices.Concat(lot, r.gathered(owner.id)) {
-			mate.next = succession{to: target.id, handed: true}
+			mate.next = next
 			s.unsaved.record(mate)
 		}
 	}
@@ -103,7 +109,7 @@ func (s *State) forgoReturn(owner *session, lot []*record) {
 	var next succession
 	if len(lot) > 0 && owner.Draining && s.has(finalReleases) {
 		// The drain has passed it over, since it was recalled already.
-		next = s.newPlan(func(SessionID) bool { return true }).bequeath(owner, lot)
+		next = s.newPlan(anyone).bequeath(owner, lot)
 	}
 	for _, r := range lot {
 		s.reindex(r, func() {
@@ -145,42 +151,6 @@ func (s *State) returnsToOwner(r *record) bool {
 
 func requested(r *record) bool {
 	return slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall })
-}
-
-// Namesake is the newest session that has another's name, attached after it and is ready, or zero.
-func (s *State) Namesake(id SessionID, ready func(SessionID) bool) (newest SessionID) {
-	c := s.sessions[id]
-	if c == nil || c.held == 0 {
-		return 0
-	}
-	after := c.Attachment
-	for _, other := range s.attached {
-		if c.sameController(other) && other.Attachment > after && ready(other.id) {
-			newest, after = other.id, other.Attachment
-		}
-	}
-	return newest
-}
-
-// forward sends on what was handed to an expiring session and never written. The cell could not know that it
-// was dead, and that its controller had started again. A queue may come first, and no record is sent on twice.
-func (s *State) forward(c, to *session) {
-	if to == nil {
-		return
-	}
-	c.records.Ascend(func(r *record) bool {
-		if !r.addressed || r.next.to != 0 {
-			return true
-		}
-		lot := s.heldLot(r)
-		if s.mayHold(to, lot...) && !s.queueComesFirst(lot) && !slices.ContainsFunc(lot, func(mate *record) bool { return mate.sequence > 0 || mate.recalled }) {
-			for _, mate := range lot {
-				mate.next = succession{to: to.id}
-				s.unsaved.record(mate)
-			}
-		}
-		return true
-	})
 }
 
 // passOn gives records that move as one to whoever has asked for them all, or to their successor,

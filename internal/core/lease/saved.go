@@ -129,7 +129,7 @@ func (r *record) save() *wire.SavedRecord {
 	saved := &wire.SavedRecord{
 		Version: r.version, Fence: uint64(r.fence), Sequence: r.sequence, Bundle: r.bundle, Pool: r.pool, Origin: r.origin,
 		Position: r.position, Quiet: r.quiet, Repeated: r.repeated, Inherited: r.inherited, Recalled: r.recalled,
-		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
+		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, HandedBy: uint64(r.next.by), Orphan: r.orphan, Owner: r.owner.save(),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
 		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard,
@@ -165,7 +165,7 @@ func savedWaiter(c claim, saved *wire.Claim) waiter {
 func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.version, r.fence, r.sequence, r.pool, r.origin = saved.Version, Fence(saved.Fence), saved.Sequence, saved.Pool, saved.Origin
 	r.position, r.quiet, r.repeated, r.inherited = saved.Position, saved.Quiet, saved.Repeated, saved.Inherited
-	r.recalled, r.next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed}, saved.Orphan
+	r.recalled, r.next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed, SessionID(saved.HandedBy)}, saved.Orphan
 	r.acquired, r.provisional, r.lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
 	r.together, r.refused, r.parked = saved.Together, saved.Refused, &parkedClaims{saved.Owner, saved.Queue}
 	r.unanswered, r.withdrawn, r.takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed

@@ -15,6 +15,8 @@ import (
 // SessionID identifies a session across all cells.
 type SessionID uint64
 
+func anyone(SessionID) bool { return true }
+
 // session is one attachment of a session to this cell.
 type session struct {
 	*wire.SavedSession
@@ -231,6 +233,7 @@ func (s *State) expire(expired []*wire.SessionRound) {
 		if c := s.expiring(named); c != nil {
 			s.noteEnd(c, wire.Episode_SILENT, named)
 			s.forward(c, s.sessions[SessionID(named.Namesake)])
+			s.readdress(c, func(id SessionID) bool { return slices.Contains(named.OtherNamesakes, uint64(id)) })
 			s.end(c)
 		}
 	}

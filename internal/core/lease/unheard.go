@@ -19,7 +19,7 @@ func (r *record) standing() *wire.Before {
 	if r.unheard != nil {
 		return r.unheard
 	}
-	was := &wire.Before{Pool: r.pool, Bundle: r.bundle, Origin: r.origin, Acquired: r.originAcquire(), TakenFrom: uint64(r.takenFrom)}
+	was := &wire.Before{Pool: r.pool, Bundle: r.bundle, Origin: r.origin, Acquired: r.originAcquire(), TakenFrom: uint64(r.takenFrom), HandedBy: uint64(r.next.by)}
 	if r.bundle != "" {
 		was.LastOwner = uint64(cmp.Or(r.lastOwner, r.lotName().holder))
 	}
@@ -38,7 +38,7 @@ func (s *State) push(r *record, start func()) {
 	was := r.standing()
 	start()
 	changed := cmp.Or(was.Pool, r.pool) != r.pool || was.Bundle != r.bundle || was.Origin != r.origin
-	changed = changed || was.TakenFrom != 0 || r.leftMates(SessionID(was.LastOwner))
+	changed = changed || was.TakenFrom != 0 || was.HandedBy != 0 || r.leftMates(SessionID(was.LastOwner))
 	if changed && s.has(unheardGrants) {
 		s.reindex(r, func() { r.unheard = was })
 	}

@@ -32,8 +32,8 @@ type page struct {
 	// more says that the cell had more to send, and leaving holds the notices of moves.
 	more    bool
 	leaving []*wire.Grant
-	// unheard says that the cell waits to be told of its delivery.
-	unheard bool
+	// unheard says that the cell waits to be told of its delivery, and awaitsRenewal that a renewal must follow that first.
+	unheard, awaitsRenewal bool
 }
 
 // Events implements kestrelv1.OwnershipServer.
@@ -125,6 +125,8 @@ func (s *session) nextPage(stream sleep.Signal) (*kestrelv1.EventsResponse, erro
 	l.unreported.add(next.response)
 	if next.unheard {
 		l.hearing.due = l.delivered
+	}
+	if next.unheard && !next.awaitsRenewal {
 		s.reportHeard(l, time.Now())
 	}
 	l.reading.Consumed(next.bytes)
@@ -206,8 +208,9 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 			events.Padding = answer.Padding
 		}
 		unheard := slices.ContainsFunc(answer.Grants, (*wire.Grant).GetUnheard)
+		awaitsRenewal := slices.ContainsFunc(answer.Grants, (*wire.Grant).GetAwaitsRenewal)
 		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })
-		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving, unheard})
+		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving, unheard, awaitsRenewal})
 		s.events.Notify()
 	}
 }
