@@ -163,22 +163,30 @@ func (m *membership) stampDisk(log *slog.Logger) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	stamped := m.stamp.On(m.dataDir)
-	for first := true; ; first = false {
+	return awaitSpace(m.stopping, log, func() error {
 		err := m.stamp.Write(m.dataDir)
-		switch {
-		case !store.IsFull(err):
-			return err
-		case stamped:
+		if stamped && store.IsFull(err) {
 			return nil
-		case first:
-			log.Error("the node waits for room", "error", err)
 		}
+		return err
+	})
+}
+
+// awaitSpace repeats a step of the start for as long as the disk is full, or until the node is stopped.
+func awaitSpace(stopping <-chan struct{}, log *slog.Logger, step func() error) error {
+	err := step()
+	if store.IsFull(err) {
+		log.Error("the node waits for room", "error", err)
+	}
+	for store.IsFull(err) {
 		select {
-		case <-m.stopping:
+		case <-stopping:
 			return err
 		case <-time.After(stampRetry):
+			err = step()
 		}
 	}
+	return err
 }
 
 // save goes on trying while the disk is full. The stamp never changes again.

@@ -5,6 +5,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"runtime/debug"
@@ -108,7 +109,11 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	lock, err := datadir.Lock(cfg.DataDir)
+	var lock io.Closer
+	err = awaitSpace(ctx.Done(), log.With("site", site.Name), func() (err error) {
+		lock, err = datadir.Lock(cfg.DataDir)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -204,6 +204,23 @@ func TestAFirstStartWaitsForRoom(t *testing.T) {
 	launchtest.WaitReady(t, cluster)
 }
 
+func TestAStartWaitsForRoomToMakeItsDataFolder(t *testing.T) {
+	cluster := onSmallDisk(t, 1)
+	if cluster == nil {
+		return
+	}
+	site := cluster.Sites[0]
+	// In memory a folder takes no block, so this disk lacks an inode for it.
+	disk := filepath.Dir(site.DataDir)
+	require.NoError(t, syscall.Mount("tmpfs", disk, "tmpfs", 0, "nr_inodes=1"))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, syscall.MNT_DETACH)) })
+	require.NoError(t, site.Start())
+	await(t, "the node to wait", func() bool { return strings.Contains(site.LogTail(), "waits for room") || !site.Running() })
+	require.True(t, site.Running(), "%v", logOnError{site})
+	require.NoError(t, syscall.Mount("tmpfs", disk, "tmpfs", syscall.MS_REMOUNT, "nr_inodes=1000"))
+	await(t, "the node to start", func() bool { return strings.Contains(site.LogTail(), "node started") })
+}
+
 func storeIn(t *testing.T, dir string, log io.Writer) store.Config {
 	config := store.Config{
 		Dir: filepath.Join(dir, "replica"), MarkFile: filepath.Join(t.TempDir(), "mark"), Logger: slog.New(slog.NewTextHandler(log, nil)),
