@@ -37,9 +37,17 @@ const (
 	minCheckpointsPerCompaction, maxCheckpointsPerCompaction = 3, 16
 	tablesPerCompaction                                      = 48
 	tableBytes                                               = 16 << 20
-	baseLevelBytes                                           = 1 << 30
+	maxBaseLevelBytes                                        = 1 << 30
+	baseLevelParts                                           = 4
 	filterBitsPerKey                                         = 10
 )
+
+// baseLevelBytes is the most of the state that a compaction of so many checkpoints should rewrite. The rest lies a level deeper.
+// Less memory makes checkpoints both fewer and smaller: a node of 256 MB gathers three of 5 MB, and gets a level of 36 MB.
+func baseLevelBytes(checkpoints int) int64 {
+	const unit = maxBaseLevelBytes / (maxCheckpointsPerCompaction * maxCheckpointsPerCompaction)
+	return int64(unit * checkpoints * checkpoints)
+}
 
 func (s *Store) stateOptions() *pebble.Options {
 	config, node := s.Config, s.Shared
@@ -67,7 +75,9 @@ func (s *Store) stateOptions() *pebble.Options {
 	checkpoints := int(min(max(node.memory/checkpointReadBytes, minCheckpointsPerCompaction), maxCheckpointsPerCompaction))
 	// Pebble starts a compaction at half its threshold.
 	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpoints, compactionsBehind*checkpoints
-	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes
+	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes(checkpoints)
+	// The base level moves down in parts, since checkpoints pile up for as long as one compaction lasts.
+	options.TargetFileSizes[1] = min(2*tableBytes, options.LBaseMaxBytes/baseLevelParts)
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = blockBytes, bloom.FilterPolicy(filterBitsPerKey)
 	options.L0CompactionFileThreshold = tablesPerCompaction
 	// Pebble would put off adopting tables that overlap its memtable, and trust its own log to remember them.

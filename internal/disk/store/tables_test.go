@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -71,4 +73,32 @@ func TestACheckpointOverUnflushedDeletionsSurvivesAPowerCut(t *testing.T) {
 
 	value, _ := open(disk.CrashClone(vfs.CrashCloneCfg{})).Get(2, "key")
 	require.Equal(t, "saved", string(value))
+}
+
+// A voter whose disk spends all its time on compactions takes no entries, and its cell may need it.
+func TestASmallNodeDoesNotRewriteItsStateForEveryFewCheckpoints(t *testing.T) {
+	const records, perCheckpoint, checkpoints, memory = 200, 2, 30, 12 << 20
+	d := newDisk(t)
+	d.config.Shared = NewShared(t.TempDir(), memory, d.config.Logger)
+	t.Cleanup(d.config.Shared.Stop)
+	d.reopen()
+	source, value := rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
+	_, _ = source.Read(value)
+	random := rand.New(source)
+	save := func(numbers []int) {
+		var write replica.StateWrite
+		for _, number := range numbers {
+			write.Changes = append(write.Changes, replica.Change{Key: fmt.Sprint(number), Value: value})
+		}
+		d.writeState([]replica.StateWrite{write})
+		d.Shared.turn <- struct{}{}
+		<-d.Shared.turn
+	}
+	save(random.Perm(records))
+	for range checkpoints {
+		save(random.Perm(records)[:perCheckpoint])
+	}
+	rewritten := int(d.db.Metrics().Total().TableBytesCompacted) / len(value)
+	t.Logf("compactions wrote %d values", rewritten)
+	require.Less(t, rewritten, 3*records)
 }
