@@ -10,5 +10,5 @@
 - **Failed attempts:** early division and opposite orders without giving way were enough for two surviving regions, but with three the last grant came after 14.1 s. With giving way, four regions still left lots that they alone covered for the same uncovered ones, round after round: 13.9 s.
 - **Measured,** one run each, to the last grant: 10.5 s in the case. With six regions, 11.1 s, and 11.8 s with bundles of 1 to 5 records and a fifth more room. With six regions and a TTL of 1.6 s, which leaves no time beforehand, 10.1 s.
 - **Cost:** a survey walks the records of silent owners. One that stalls for over 2 s and returns may have moved its pool's spare room to its cells meanwhile, if they lacked it.
-- **Left:** lots of mixed sizes are packed greedily, so a pool that could hold them in only one way may leave some without an heir. A surveyor does not know the prefixes of other regions' standbys, and learns only from the expiry that it gave way to one that may not hold the lot.
+- **Left:** a pool that could hold lots of mixed sizes in only one way [may leave some without an heir](full-pool-strands-bundle.md). A surveyor does not know the prefixes of other regions' standbys, and learns only from the expiry that it gave way to one that may not hold the lot.
 - **Test:** `TestRegionsWithNoRoomToSpareAreReadyWhenASilentOwnerExpires` in `internal/core/lease`, `TestTwoRegionsServeDifferentLotsAtTheFirstTry` in `internal/core/standby`, and the case.

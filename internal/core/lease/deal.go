@@ -35,6 +35,8 @@ type dealer struct {
 	abridged bool
 	// patient lets revoked records wait for room.
 	patient bool
+	// packed has the heirs that were chosen beforehand, by their lots' first records.
+	packed map[*record]*session
 	// last is the heir whose run has runLeft records to go.
 	last         *session
 	run, runLeft int
@@ -58,6 +60,9 @@ func (s *State) deal(named *wire.Deal) {
 	// Where owners' keys alternate, a large burst has runs only among the orphans.
 	left, _ := s.Backlog()
 	onlySettle := left > largeBurst && s.has(dealsInRuns) && !s.adjoin(records)
+	for _, d := range dealers {
+		d.pack(records, s.plainLot)
+	}
 	for _, r := range s.largestFirst(records) {
 		lot, keeper := s.plainLot(r)
 		switch {
@@ -144,6 +149,7 @@ func (s *State) unsettled() []*record {
 // give grants a lot to the keeper, or goes on with the last heir's run, or starts another's.
 func (d *dealer) give(lot []*record, keeper *session) bool {
 	to := d.last
+	keeper = cmp.Or(keeper, d.packed[lot[0]])
 	if keeper != nil || d.runLeft <= 0 || to.room() < len(lot) || !d.mayHold(to, lot...) || revokedFrom(to, lot...) {
 		if to = d.choose(d.heirs, lot, keeper); to == nil || d.awaitsRoom(lot, to) {
 			return false
@@ -209,6 +215,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 		}
 		return listed < budget && room > 0
 	})
+	d.pack(orphans, s.orphanedLot)
 	dealt := 0
 	tried := map[*record]bool{}
 	for _, r := range s.largestFirst(orphans) {

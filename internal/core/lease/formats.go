@@ -141,4 +141,8 @@ const (
 	cancelsStopCopies
 	// A revoked record waits for another standby's room before it returns to its owner.
 	revokesAwaitRoom
+	// A deal that is short of room looks for a packing of its bundles.
+	packedLots
+	// An attach that lacks the session's own address is told it.
+	returnedAddresses
 )

@@ -321,14 +321,3 @@ func TestASurveyCountsASilentOwnersPlainRecordsWithoutVisitingThem(t *testing.T)
 	require.True(t, waiting[0].Expected)
 	require.EqualValues(t, records, waiting[0].Count*waiting[0].Size)
 }
-
-// A known issue. The bundles would fit as 3+3 and 2+2+2.
-func TestAPoolWithJustEnoughRoomStillLeavesABundleWithoutAnHeir(t *testing.T) {
-	c := newCell(t)
-	for _, keys := range [][]string{{"h/a", "h/b", "h/c"}, {"h/d", "h/e", "h/f"}, {"h/g", "h/h"}, {"h/i", "h/j"}, {"h/k", "h/l"}} {
-		c.expect(wire.Code_QUEUED, createBundle(1, keys[0][2:], keys...))
-	}
-	c.all(standBy(2, 6), standBy(4, 6))
-	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2, 4)})
-	require.Equal(t, 2, c.Orphans("pool"))
-}
