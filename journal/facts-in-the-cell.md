@@ -35,7 +35,7 @@ So that ID stays refused under that token. The refusal is true, and says why.
 - It is done as the session ends, and not when each record is settled, because a deal picks its heirs by the pool first. Only declining sessions pay for the pass over their records.
 - The first draft missed the close: the site's only heir is the successor, and took the record into the wrong pool anyway. A stray now has no successor.
 - **Not chosen:** that a push never changes the pool of a declining session's record. It is simpler until part of a bundle answers an acquire that is then cancelled. Only the client knows that it has no use for the rest, so `declined` in a release stays too.
-- Clients of 0.5.0 and earlier keep the fault.
+- Clients of 0.5.0 and earlier [keep part of the fault](bugs/old-client-changes-records-pool.md).
 
 ## A second acquire
 

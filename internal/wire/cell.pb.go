@@ -2345,7 +2345,9 @@ type Result struct {
 	// For an attach or acquire: as in SavedSession.
 	Openings uint64 `protobuf:"varint,61,opt,name=openings,proto3" json:"openings,omitempty"`
 	// For an acquire that is OVER_QUOTA: what the keys under that quota begin with. Receipts leave it out.
-	QuotaKeys     string `protobuf:"bytes,150,opt,name=quota_keys,json=quotaKeys,proto3" json:"quota_keys,omitempty"`
+	QuotaKeys string `protobuf:"bytes,150,opt,name=quota_keys,json=quotaKeys,proto3" json:"quota_keys,omitempty"`
+	// For an attach whose controller has no `own_address`: the one that it had from the topology when it attached.
+	OwnAddress    string `protobuf:"bytes,151,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2558,6 +2560,13 @@ func (x *Result) GetOpenings() uint64 {
 func (x *Result) GetQuotaKeys() string {
 	if x != nil {
 		return x.QuotaKeys
+	}
+	return ""
+}
+
+func (x *Result) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
 	}
 	return ""
 }
@@ -7116,7 +7125,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aRESTORE\x10\x06\x12\a\n" +
 	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xb0\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xd2\x06\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -7147,7 +7156,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\x12\x1a\n" +
 	"\bopenings\x18= \x01(\x04R\bopenings\x12\x1e\n" +
 	"\n" +
-	"quota_keys\x18\x96\x01 \x01(\tR\tquotaKeys\"\xdb\x03\n" +
+	"quota_keys\x18\x96\x01 \x01(\tR\tquotaKeys\x12 \n" +
+	"\vown_address\x18\x97\x01 \x01(\tR\n" +
+	"ownAddress\"\xdb\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +

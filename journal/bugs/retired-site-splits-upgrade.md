@@ -9,6 +9,6 @@
 - **A regression** of the first fix: controllers at two sites that both list `127.0.0.1` first passed for one (`failover/alias-makes-namesake-successor`). One of the two addresses must now have come from the topology.
 - **Not chosen:** to keep retired sites' addresses in the maps, and give the new session the retired site as its own. Nothing fails back to a site that is off duty, so that controller would never have had a failback again.
   Nor to look for a live session with that address as the new one opens, which is a guess that depends on the order of the two.
-- **Not covered:** a library before 0.6.0 does not send the address when it carries a session, so one that changes nodes after the retirement loses it.
+- **Not covered** at first: [a library before 0.6.0 that changes nodes after the retirement](old-library-loses-retired-address.md).
 - **Cost:** one field in the API's answer, and about 20 bytes in each acquire and attach.
 - **Test:** the case, in which the new process now gets 10 of 10 records, and `TestAnUpgradeFindsItsSuccessorAfterItsSiteHasBeenRetired`.

@@ -11,3 +11,15 @@
   [An early renewal](renewed-grant-withdrawn.md) did not count.
 - **Cost:** one more log entry for each such acquire, and 8 bytes for each record. A caller that got its answer loses the lease if it opens the session again at once. A carried session declares itself to each of its cells also when it has no prefixes.
 - **Test:** `TestANewOpeningWithdrawsOnlyGrantsThatMayNotHaveArrived` in `internal/core/lease`, `TestAnUnnumberedGrantWhoseAnswerMayBeLostDoesNotOutliveItsOpening` in `internal/node/gateway`, and the case.
+
+## What permits left open
+
+Since permits, the record is free after 11.4 s, and not after a TTL and 2 s. Both that and the lost answer were tried again for 0.7.0, and both stay.
+
+| Attempt | Outcome |
+|---|---|
+| The old wait, now that [sponsors pass on a revocation](revoked-owner-believes-for-a-permit.md) | Built and undone. A node without sponsors that is cut off goes on confirming under its permit. With a TTL of 5 s, a caller that still renewed there had already been confirmed for 0.9 to 1.3 s more when the record was free, in three runs of three. `TestAWithdrawnGrantsRecordIsNotFreeWhileItsFormerNodeConfirms` now forbids it |
+| The granting node confirms nothing until the cell knows that the answer has left | Not built. Any other node that the session has used in the last 11 s has a permit too, and knows of no acquire. And a slow acquire would put the session's other leases in doubt |
+| To end a grant that is never written, for the sake of lost answers | Not built. A caller may hold a record without writing, and then sends just what one does whose answer was lost. The node already cancels if the call has ended before the answer leaves |
+
+`TestAnUnansweredAcquireStillKeepsItsRecordForAWholePermit` and `TestAnAnswerThatIsLostOnItsWayStillLeavesTheRecordHeld` show the two. A `request_id` avoids both, and all our libraries send one.

@@ -126,3 +126,12 @@ func TestABundleReturnsToItsPoolHoweverADecliningSessionLosesIt(t *testing.T) {
 		})
 	}
 }
+
+// A known issue. A library of 0.5.0 or earlier declines only in its release, so until then it is like one that wants the record.
+func TestARecordThatAnOldClientHasYetToDeclineStillChangesPools(t *testing.T) {
+	c := chainCell(t)
+	c.handChainToTools()
+	c.hears(2)
+	c.expires(2)
+	c.chainHasOneHeir("tools")
+}

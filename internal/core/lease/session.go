@@ -185,6 +185,9 @@ func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Resu
 		c.Capacity, c.TotalCapacity, c.Renewal = *attach.Capacity, attach.TotalCapacity, operation.Renewal
 		s.unsaved.session(c.id)
 	}
+	if attach.Controller.OwnAddress == "" && !c.Controller.AddressUnlisted && s.has(returnedAddresses) {
+		result.OwnAddress = c.Controller.OwnAddress
+	}
 	result.Count = uint64(c.inherited)
 	return result
 }

@@ -39,6 +39,7 @@ func (s *session) attachHeard(l *link, done func(told bool)) {
 		told := err == nil && result.Code == wire.Code_OK && l.attachment == attachment
 		if told {
 			l.hearing.told = max(l.hearing.told, position)
+			s.recoverAddress(result.OwnAddress)
 		}
 		done(told)
 	})

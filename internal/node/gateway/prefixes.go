@@ -44,6 +44,17 @@ func (s *session) certify(who caller) {
 	}
 }
 
+// recoverAddress takes a cell's word for the address of the session's own node. A library before 0.6.0 does not carry
+// it along, and the topology no longer has it once that site is retired.
+func (s *session) recoverAddress(address string) {
+	if known := s.certified.Load(); address != "" && known.OwnAddress == "" {
+		described := proto.CloneOf(known)
+		described.OwnAddress = address
+		// A new certificate that gets in between is declared too, and so has the same answer.
+		s.certified.CompareAndSwap(known, described)
+	}
+}
+
 func (s *session) mayHold(key string) bool {
 	prefixes := s.certified.Load().Prefixes
 	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return limits.Covers(prefix, key) })

@@ -156,6 +156,31 @@ func TestAnUpgradeFindsItsSuccessorAfterItsSiteHasBeenRetired(t *testing.T) {
 	require.Eventually(t, func() bool { return len(upgraded.Leases()) == len(keys) }, patience, 10*time.Millisecond)
 }
 
+// A library before 0.6.0 does not send the address as it changes nodes.
+func TestASessionThatLosesItsRetiredSitesAddressOnTheWayFindsItsSuccessor(t *testing.T) {
+	const retired = "retired.example:7401"
+	c := newCluster(t)
+	first, second := c.api("r1-s1", auth.Anyone), c.api("r0-s0", auth.Anyone)
+	old := &kestrelv1.OpenSessionRequest{Session: "a token of sixteen bytes", Name: "meter", Pool: "pool", TtlMs: 10_000, Site: "gone", OwnAddress: retired}
+	// Without a capacity, it can get the record only as a successor.
+	upgraded := c.openAwayFrom(retired, client.Controller{Name: "meter", Pool: "pool", Failback: true})
+	_, err := first.OpenSession(c.ctx, old)
+	require.NoError(t, err)
+	acquired, err := first.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: old.Session, Key: "east/a", RequestId: 1})
+	require.NoError(t, err)
+	old.OwnAddress, old.Cursors = "", []*kestrelv1.Cursor{acquired.Cursor}
+	_, err = second.OpenSession(c.ctx, old)
+	require.NoError(t, err)
+	_, err = second.Renew(c.ctx, &kestrelv1.RenewRequest{Session: old.Session, Sequence: 1})
+	require.NoError(t, err)
+	// The cell answers this after the renewal's attach.
+	_, err = second.Put(c.ctx, &kestrelv1.PutRequest{Key: "east/a", Fence: acquired.Grant.Fence})
+	require.NoError(t, err)
+	_, err = second.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: old.Session})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(upgraded.Leases()) == 1 }, patience, 10*time.Millisecond)
+}
+
 func TestASessionAtItsOwnSiteFindsItsSuccessorAtANeighbour(t *testing.T) {
 	c := newCluster(t)
 	old := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "meter", Pool: "pool"})
