@@ -10,4 +10,4 @@ Found by an independent model-run test, `cases/backups/rehearsal-beside-follower
 
 **Cost.** Such a home is of an earlier moment than the others. The command [says so](later-changes-pass-for-restored.md).
 
-**Test.** `TestOnlyAHomeThatServesRecordsIsFilledByAnotherEdition`.
+**Test.** `TestOnlyAHomeThatHasServedRecordsIsFilledByAnotherEdition`.
