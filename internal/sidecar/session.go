@@ -189,7 +189,9 @@ func (s *session) awaitWork() {
 func (s *session) close(ctx context.Context) error {
 	s.beliefs.recallAll()
 	recalls, began := s.beliefs.out.count(), time.Now()
-	for s.beliefs.timeLeft() > 0 && (!s.pulse.hasRead(recalls) || time.Since(began) < s.extraGrace) {
+	mayBelieve := func() bool { return s.beliefs.timeLeft() > 0 && !s.pulse.hasRead(recalls) }
+	mayFinish := func() bool { return time.Since(began) < s.extraGrace && s.beliefs.unfinished() }
+	for mayBelieve() || mayFinish() {
 		if !sleep.For(s.connected, time.Millisecond) {
 			return fmt.Errorf("%w: the connection ended during the close", client.ErrUnknown)
 		}
