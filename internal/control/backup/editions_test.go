@@ -31,3 +31,13 @@ func TestOnlyAHomeThatHasServedRecordsIsFilledByAnotherEdition(t *testing.T) {
 	require.False(t, filledBy(&wire.HomeState{Source: leftEmpty}, source, floor, 6))
 	require.True(t, filledBy(&wire.HomeState{Source: leftEmpty, Records: 1}, source, floor, 6))
 }
+
+func TestAnEmptiedHomeIsNotFilledAgainByAddingOrOmittingTheChanges(t *testing.T) {
+	const source, floor = 99, 1 << 44
+	for first, second := range map[uint64]uint64{0: 5, 5: 0} {
+		emptied := &wire.HomeState{Source: stamp(source, floor) + first}
+		require.ErrorContains(t, checkVacant(emptied, &kestrelv1.BackupHome{Records: 1, Edition: second}, source, floor), "new generation")
+		require.NoError(t, checkVacant(emptied, &kestrelv1.BackupHome{Records: 1, Edition: second}, source, 2*floor))
+		require.NoError(t, checkVacant(emptied, &kestrelv1.BackupHome{Records: 1, Edition: first}, source, floor), "a repeat leaves it alone")
+	}
+}

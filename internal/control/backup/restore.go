@@ -152,11 +152,23 @@ func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, err
 	}
 	for _, home := range request.Summary.Homes {
-		if state := s.holders[home.Name].state; state.GetRecords() > 0 && !filledBy(state, request.Source, floor, home.Edition) && !state.Restoring && !home.Lost {
-			return nil, refusef("home %s has %s, and a restore overwrites none", home.Name, overview.Count(int(state.Records), "record"))
+		if err := checkVacant(s.holders[home.Name].state, home, request.Source, floor); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil
+}
+
+func checkVacant(state *wire.HomeState, home *kestrelv1.BackupHome, source, floor uint64) error {
+	switch {
+	case state == nil || state.Restoring || home.Lost || filledBy(state, source, floor, home.Edition):
+	case state.Records > 0:
+		return refusef("home %s has %s, and a restore overwrites none", home.Name, overview.Count(int(state.Records), "record"))
+	case home.Records > 0 && (filledBy(state, source, floor, 0) || servesAnEdition(state, source, floor)):
+		// Clients may have emptied it since.
+		return refusef("home %s was restored under this generation from another moment of the backup: to fill it again, name a new generation", home.Name)
+	}
+	return nil
 }
 
 // checkShortages refuses a restore that would stop at a cell's first page.
