@@ -10,3 +10,6 @@
   On a busy machine a timer in the process was late by up to 27 ms on average over 2 s with 32 at once, and by 1.3 ms with two.
 - **Cost:** the package's parallel tests took 108 s under the race detector on a busy machine. With 32 at once they took 28 s on an idle one.
 - **Test:** the same tests.
+
+Alone, that test still failed under load, since a session that sends no renewal for 10 s is rightly ended. The test was wrong. It now renews throughout, and also demands that the
+attachment lasts until the events are asked for. With both processes stopped for over nine tenths of the time, the old test failed and the new one passed in 16 s.

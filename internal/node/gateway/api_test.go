@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -324,6 +325,19 @@ func TestSessionThatMissedRevocationsLosesItsAttachment(t *testing.T) {
 	c := newLoneCluster(t)
 	api := c.api("r0-s1", auth.Anyone)
 	token := c.session(api, "deaf")
+	// However long the revocations take, the session must not expire.
+	ended := make(chan error, 1)
+	go func() {
+		beat := time.Tick(limits.RenewalPeriod)
+		for sequence := uint64(1); ; sequence++ {
+			<-beat
+			renewed, err := api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: token, Sequence: sequence})
+			if err != nil || slices.ContainsFunc(renewed.Confirmations, (*kestrelv1.Confirmation).GetEnded) {
+				ended <- err
+				return
+			}
+		}
+	}()
 	var revoking sync.WaitGroup
 	// A cell keeps at most two notices for each lease that the session has held at one time.
 	for range 3 {
@@ -342,14 +356,10 @@ func TestSessionThatMissedRevocationsLosesItsAttachment(t *testing.T) {
 	require.NoError(t, err)
 	c.awaitApplied(east)
 
+	require.Empty(t, ended)
 	_, err = api.Events(c.ctx, &kestrelv1.EventsRequest{Session: token})
 	require.NoError(t, err)
-	for sequence, ended := uint64(1), false; !ended; sequence++ {
-		time.Sleep(limits.RenewalPeriod)
-		renewed, err := api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: token, Sequence: sequence})
-		require.NoError(t, err)
-		ended = renewed.Confirmations[0].Ended
-	}
+	require.NoError(t, <-ended)
 	kept, err := api.Get(c.ctx, &kestrelv1.GetRequest{Key: "east/kept"})
 	require.NoError(t, err)
 	require.Equal(t, "deaf@r0-s1", kept.Record.Owner, "nobody else may have it while the client could still believe")
