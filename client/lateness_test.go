@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"context"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +62,27 @@ func TestANodeWithGraceIsAskedLessAndWaitedFor(t *testing.T) {
 		_, later := s.b.counts(func() { time.Sleep(time.Second) })
 		s.holds(early == 0 && later > 0, "the neighbour had %d openings within the grace, and %d renewals after it", early, later)
 	})
+}
+
+// Sponsors allow a TTL more than the grace, and a guest vouches for its node for 5 s.
+func TestAGraceLeavesTimeToPassTwoFrozenNeighbours(t *testing.T) {
+	frozen := func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+		if strings.HasPrefix(addr, "frozen:") {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return dial(ctx, addr)
+	}
+	for _, grace := range []time.Duration{0, 300 * time.Millisecond, time.Second, 3 * time.Second, 4300 * time.Millisecond} {
+		playThrough(t, client.Controller{}, []string{"a:1", "frozen:1", "frozen:2", "b:1"}, frozen, func(s *scene) {
+			s.inherit()
+			s.a.locked(func() { s.a.grace, s.a.onlySlow = grace, true })
+			time.Sleep(time.Second)
+			s.a.locked(func() { s.a.hung = true })
+			_, renewals := s.b.counts(func() { time.Sleep(min(grace, 3*time.Second) + 1300*time.Millisecond) })
+			s.holds(renewals > 0, "with a grace of %v, the working neighbour had no renewal in time", grace)
+		})
+	}
 }
 
 func TestALateFirstNodeIsTriedNoMoreThanOneThatRefuses(t *testing.T) {

@@ -86,7 +86,7 @@ func (vs *visits) renew(request *kestrelv1.RenewRequest, addrs []string) {
 	s.mu.Lock()
 	defer s.unlock()
 	answers := func(v *visit) bool {
-		return v != nil && v.node != nil && v.owed < nextNeighbourAfter+s.extraRenewals()
+		return v != nil && v.node != nil && v.owed < nextNeighbourAfter+vs.extraRenewals()
 	}
 	if !answers(vs.host) {
 		if i := slices.IndexFunc(vs.made, answers); i >= 0 {
@@ -99,6 +99,14 @@ func (vs *visits) renew(request *kestrelv1.RenewRequest, addrs []string) {
 	vs.flush()
 }
 
+// extraRenewals is how many more than usual a neighbour may leave unanswered. There is time for that only while the own node keeps the leases.
+func (vs *visits) extraRenewals() int {
+	if l := vs.session.pipeline.link; l != nil && l.spentGrace() {
+		return 0
+	}
+	return vs.session.extraRenewals()
+}
+
 // callMore calls as many nodes again as have been called, since a TTL has no room for silent ones to be tried one by one.
 // Five neighbours are called at the first, second, third, third and fourth renewal, or further apart where nodes have been slow.
 func (vs *visits) callMore(addrs []string) {
@@ -108,7 +116,7 @@ func (vs *visits) callMore(addrs []string) {
 		case v.node != nil:
 		case v.failedAt.IsZero():
 			v.owed++
-			awaited = awaited || v.owed <= s.extraRenewals()/headStartShare
+			awaited = awaited || v.owed <= vs.extraRenewals()/headStartShare
 		case time.Since(v.failedAt) >= s.patience.Extra():
 			v.failedAt = time.Time{}
 			go vs.stay(v)
