@@ -8,8 +8,11 @@ import (
 	"example.com/kestrel/internal/node/gateway"
 )
 
-// leaveTimeout is how long a stopping node waits for its controllers to move to other nodes.
-const leaveTimeout = 3 * time.Second
+// A stopping node sends its controllers away in turn for at most turnsTimeout, and then gives the last leaveTimeout to move.
+const (
+	turnsTimeout = 5 * time.Second
+	leaveTimeout = 3 * time.Second
+)
 
 func (n *Node) startGateway() error {
 	server := gateway.New(gateway.Config{
@@ -21,9 +24,16 @@ func (n *Node) startGateway() error {
 	n.Ownership = server
 	n.Go("gateway", server.Run)
 	n.leave = func() {
-		ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
-		defer cancel()
-		server.Leave(ctx)
+		// The cells change leaders while the sessions move, as they would after a kill.
+		n.Host.StandDown()
+		within(turnsTimeout, server.SendAway)
+		within(leaveTimeout, server.AwaitMoves)
 	}
 	return nil
+}
+
+func within(timeout time.Duration, do func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	do(ctx)
 }

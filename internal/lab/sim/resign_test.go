@@ -48,6 +48,26 @@ func TestAResignedSiteRefusesTheLeadership(t *testing.T) {
 	})
 }
 
+func TestALeaderPassesOverASiteThatStopsJustAfterIt(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(2 * time.Second)
+		sites := s.at("A1", "B1")
+		term := s.status("A1").Term
+		for _, site := range sites {
+			for _, m := range site.members {
+				if m != nil {
+					m.do(m.core.StandDown)
+				}
+			}
+			s.runFor(100 * time.Millisecond)
+		}
+		s.await(2*time.Second, "the sites to resign", func() bool { return !slices.ContainsFunc(sites, (*site).needed) })
+		s.runFor(2 * time.Second)
+		require.False(t, s.leads(sites)())
+		require.Equal(t, term+1, s.status("C1").Term, "one election must do")
+	})
+}
+
 func (s *site) needed() bool {
 	return slices.ContainsFunc(s.members[:], func(m *member) bool { return m != nil && !m.core.Resigned() })
 }

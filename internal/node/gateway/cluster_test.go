@@ -162,6 +162,12 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 	c.nodes[site] = n
 }
 
+// Leave does what a stopping node does with its sessions.
+func (n *testNode) Leave(ctx context.Context) {
+	n.SendAway(ctx)
+	n.AwaitMoves(ctx)
+}
+
 func (c *cluster) serve(n *testNode, listener net.Listener, who auth.Identity, more ...grpc.ServerOption) (stop func()) {
 	server := grpc.NewServer(append(more, grpc.Creds(auth.Plain(who)), grpc.MaxRecvMsgSize(16<<20), grpc.ForceServerCodecV2(&n.codec))...)
 	kestrelv1.RegisterOwnershipServer(server, n.Server)

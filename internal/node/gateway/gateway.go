@@ -14,7 +14,6 @@ package gateway
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,12 +35,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// upkeepPeriod is how often a node with sessions reports to its surveyor and tidies up.
-	upkeepPeriod = standbys.Tick
-	// leavePoll is how often a stopping node looks whether its clients have left.
-	leavePoll = 20 * time.Millisecond
-)
+// upkeepPeriod is how often a node with sessions reports to its surveyor and tidies up.
+const upkeepPeriod = standbys.Tick
 
 // Renewals keeps sessions alive with cells. Its methods never block, and it holds no lock while it
 // calls confirmed.
@@ -171,38 +166,6 @@ func (g *Server) Run(ctx context.Context) error {
 		case <-again:
 		case <-g.changed:
 		}
-	}
-}
-
-// Leave asks clients to carry their sessions to other nodes, and waits until they have done so and
-// their operations have ended, or until ctx ends.
-func (g *Server) Leave(ctx context.Context) {
-	g.config.Renewals.Leave()
-	g.awaitRenewals(ctx)
-	g.leave()
-	for ctx.Err() == nil {
-		waiting := g.busy.Load() > 0
-		for _, s := range g.allSessions() {
-			waiting = s.dismiss() || waiting
-		}
-		if !waiting {
-			return
-		}
-		time.Sleep(leavePoll)
-	}
-}
-
-// awaitRenewals waits until each session that is renewing has done so once more, which takes liveFor at most. Only a renewal
-// asks the sponsors for patience, and a client that is busy moving a thousand sessions may send no other within their TTL.
-func (g *Server) awaitRenewals(ctx context.Context) {
-	began := time.Now()
-	awaited := func(s *session) bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.live(time.Now()) && !s.renewedAt.After(began)
-	}
-	for slices.ContainsFunc(g.allSessions(), awaited) && sleep.For(ctx, leavePoll) {
-		continue
 	}
 }
 

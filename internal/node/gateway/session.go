@@ -53,10 +53,10 @@ type session struct {
 	life uint64
 	// presence is that of the controller's process, if it shares this node's machine and is served here.
 	presence presence.Name
-	// dismissed says that the client has been told that the node is stopping.
-	dismissed bool
-	links     map[group.ID]*link
-	moves     map[string]*move
+	// dismissed says that the client has been told that the node is stopping. That is kept from one that awaitsTurn.
+	dismissed, awaitsTurn bool
+	links                 map[group.ID]*link
+	moves                 map[string]*move
 	// presented is how many of them the client named, until all are over.
 	presented     int
 	formerCluster formerCluster
@@ -196,17 +196,6 @@ func (s *session) abandoned(now time.Time) bool {
 
 func (s *session) live(now time.Time) bool {
 	return !s.closed && !s.guest.Load() && now.Sub(s.renewedAt) < liveFor
-}
-
-// dismiss has the client told that the node is stopping, and reports whether it has yet to move. It renews
-// here until another node has taken it, which for a thousand sessions can take longer than their TTL.
-func (s *session) dismiss() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.dismissed {
-		s.keepAlive.Notify()
-	}
-	return s.live(time.Now())
 }
 
 func (s *session) attachments() map[group.ID]uint64 {

@@ -193,6 +193,40 @@ func TestAStoppingNodeSendsNobodyAwayWhileAnotherMayYetRenew(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(renewedAt), time.Second)
 }
 
+func TestAStoppingNodeSendsItsSessionsAwayAFewAtATime(t *testing.T) {
+	const sessions, atATime = 50, 32
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	var tokens []string
+	for i := range sessions {
+		tokens = append(tokens, c.session(api, fmt.Sprint("owner", i)))
+	}
+	sequence := uint64(0)
+	renewAll := func() (sentAway int) {
+		sequence++
+		for _, token := range tokens {
+			response, err := api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: token, Sequence: sequence})
+			require.NoError(t, err)
+			if len(response.MoveTo) > 0 {
+				sentAway++
+			}
+		}
+		return sentAway
+	}
+	began := time.Now()
+	renewAll()
+	go c.nodes["r0-s1"].SendAway(c.ctx)
+	// None moves, so a turn passes on only after a second's silence, or when the node gives up.
+	beat := time.Tick(20 * time.Millisecond)
+	for renewAll() <= atATime {
+		<-beat
+	}
+	require.GreaterOrEqual(t, time.Since(began), time.Second)
+	for renewAll() < sessions {
+		<-beat
+	}
+}
+
 func TestWritesRideOutTheLeadersDeath(t *testing.T) {
 	c := newCluster(t)
 	lease := c.open(c.nodes["r1-s1"].addr, client.Controller{Name: "owner"}).hold("east/a", "value")
