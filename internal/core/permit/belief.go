@@ -50,7 +50,7 @@ func (r *Register) entry(session lease.Session) *entry {
 	r.depart(session.ID)
 	e := &entry{
 		id: session.ID, attachment: session.Attachment, through: session.Attachment, ttl: session.TTL, attachedAt: r.now,
-		provenUntil: longAgo, heardAt: longAgo, servedWhenHeard: longAgo,
+		provenUntil: longAgo, heardAt: longAgo, servedWhenHeard: longAgo, excusedSince: Never,
 	}
 	r.entries[session.ID] = e
 	// The answer to an attach is believed for a TTL.

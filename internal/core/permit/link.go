@@ -298,7 +298,7 @@ func (l *link) answered(now time.Duration, asked *held, said times) {
 	l.outage = max(l.outage, said.down)
 	before := max(l.workBy, l.sparedUntil)
 	if l.outlives(now, asked, s.broughtBy) {
-		l.sparedUntil = now + permitTime - touchEvery
+		l.sparedUntil = now + sparedTime
 	}
 	switch {
 	case s.guest:
@@ -308,7 +308,7 @@ func (l *link) answered(now time.Duration, asked *held, said times) {
 	case !l.lossy() || l.panel.mends(now) && now-asked.since < touchGap:
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
 	case isNew || l.outlives(now, asked, l.workBy):
-		l.workBy = max(l.workBy, now+permitTime-touchEvery)
+		l.workBy = max(l.workBy, now+sparedTime)
 	}
 	if max(l.workBy, l.sparedUntil) > max(before, now+trialTime) {
 		l.outage = 0

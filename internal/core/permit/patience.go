@@ -28,8 +28,16 @@ func (r *Register) budgetEnds(e *entry) time.Duration {
 	ends := e.permitsEnd()
 	if e.unsoundSince(r.now) == Never && !e.byHomes {
 		ends = max(ends, max(e.attachedAt, r.returnedAt)+permitTime)
+	} else if r.awaitsReturnOf(e) {
+		ends = max(ends, r.returnedAt+permitTime)
 	}
 	return ends - limits.MostEmbargo
+}
+
+// awaitsReturnOf reports whether a starved cell has given the session no permit since its own return. The controller may
+// be going from node to node, so a withdrawal says nothing of it yet.
+func (r *Register) awaitsReturnOf(e *entry) bool {
+	return r.Starved && max(e.attachedAt, e.touchedAt) < r.returnedAt
 }
 
 // unsoundSince is missedSince for any two sponsors, also if no permit names their supports.
@@ -49,7 +57,7 @@ func (e *entry) unsoundSince(now time.Duration) time.Duration {
 func (r *Register) mayHoldTouchOf(e *entry) bool {
 	missedSince := e.missedSince(r.now)
 	switch {
-	case r.Starved && r.late > max(r.timely, fewLate):
+	case r.Starved && r.late > max(r.timely, fewLate), r.awaitsReturnOf(e):
 		return true
 	case r.Starved && missedSince == Never && r.now < max(e.attachedAt, r.returnedAt)+permitTime:
 		return true
@@ -63,7 +71,7 @@ func (r *Register) mayHoldTouchOf(e *entry) bool {
 // is starved like most others, or several nodes that lose no packets have lately been late.
 func (r *Register) holdsTouchOf(e *entry) bool {
 	shared := e.starved && 2*r.timelyStarved >= r.timely || r.now-r.crowdLateAt < permitTime
-	return r.Swamped && shared && r.showsLife(e) && r.now-e.dueAt < longestExcuse
+	return r.Swamped && shared && r.showsLife(e) && r.now-min(e.dueAt, e.excusedSince) < longestExcuse
 }
 
 // showsLife needs a session that has reached the cell since this replica began to serve. Its sponsors must not have
@@ -133,11 +141,15 @@ func (r *Register) outageOf(e *entry) time.Duration {
 }
 
 // downSinceDue is for how long the session's next touch has been due in vain, unless it has had its chance all the same.
-// A replica that has just started cannot know.
+// A replica that has just started cannot know. Time that a swamped cell excuses counts too, or the session's node would ask
+// for no more, and it could never work again.
 func (r *Register) downSinceDue(e *entry) time.Duration {
 	switch {
 	case r.now < r.unsureUntil && e.touchedAt == 0:
 		return Longest
+	case r.servedWhileDue(e) && r.holdsTouchOf(e):
+		e.excusedSince = min(e.excusedSince, e.dueAt)
+		return max(r.now-max(e.touchedAt, e.attachedAt)-permitTime, 0)
 	case r.servedWhileDue(e):
 		return 0
 	}

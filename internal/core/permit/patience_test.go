@@ -202,3 +202,62 @@ func TestOneSponsorAtSeveralPostsEndsAPermitAlone(t *testing.T) {
 	verdicts, _ := r.Judge(0)
 	require.Len(t, verdicts, 1)
 }
+
+// The controller is looking for a node, so its sponsors hear it and then miss it again.
+func TestAStarvedCellGivesEachSessionAPermitFromItsReturn(t *testing.T) {
+	const returnedAt = 20 * time.Second
+	for starved, endsAt := range map[bool]time.Duration{false: returnedAt + settleTime, true: returnedAt + permitTime - period} {
+		r, session := NewRegister(0), lease.Session{ID: 1, TTL: limits.DefaultTTL, Attachment: 1}
+		r.Starved = starved
+		r.Loaded(1, slices.Values([]lease.Session{session}), nil)
+		now := time.Duration(0)
+		for ; now < time.Minute; now += period {
+			r.SetTime(now, true, now >= returnedAt)
+			if since := now - returnedAt; since == period || since == 2*period {
+				r.Hear(&wire.Withdrawal{Sessions: []uint64{1}, Supports: []uint64{uint64(since)}, LeftUs: []uint32{0}})
+			}
+			if verdicts, _ := r.Judge(0); len(verdicts) > 0 {
+				break
+			}
+		}
+		require.Equal(t, endsAt, now, "starved: %v", starved)
+	}
+}
+
+// swampedStage has a starved node that drops datagrams, and whose touches have waited until its session's time is up.
+func swampedStage(t *testing.T) *stage {
+	s := newStage(t)
+	s.start(limits.DefaultTTL)
+	s.register.Starved, s.register.Swamped, s.holder.starvedUntil = true, true, Never
+	for _, command := range []string{"run 5s", "lossy", "run 3s", "delay cell node 8s", "run 30s"} {
+		s.play(strings.Fields(command))
+	}
+	require.False(t, s.believes || s.ended, &s.story)
+	return s
+}
+
+func TestASessionThatASwampedCellSparesGetsTimeToWork(t *testing.T) {
+	s := swampedStage(t)
+	s.play(strings.Fields("delay cell node 1.5s"))
+	s.run(2 * longestExcuse)
+	require.False(t, s.ended, &s.story)
+	require.True(t, s.believes, &s.story)
+}
+
+func TestTimeToWorkDoesNotRenewASwampedCellsPatience(t *testing.T) {
+	s := swampedStage(t)
+	s.run(longestExcuse)
+	require.True(t, s.ended, &s.story)
+}
+
+func TestALinkThatHasAskedForNothingLeavesTheTimeLeftAlone(t *testing.T) {
+	s := newStage(t)
+	for _, command := range []string{"start 1.7s", "lossy", "run 8s"} {
+		s.play(strings.Fields(command))
+	}
+	left := s.holder.TimeLeft(s.now, theSession)
+	require.Positive(t, left)
+	s.holder.Follow(theSession, theCell+1, true)
+	s.holder.planChanged(s.now)
+	require.Equal(t, left, s.holder.TimeLeft(s.now, theSession))
+}

@@ -73,6 +73,8 @@ type entry struct {
 	aliveAt, lossyUntil time.Duration
 	// seen says that it was not just replayed, and starved is what it said of its node.
 	seen, starved bool
+	// excusedSince is when the first touch was due that a swamped cell has excused since the session last earned its time, or Never.
+	excusedSince time.Duration
 	// Its nodes are told of an outage of the cell until outageToldUntil.
 	outage, outageToldUntil time.Duration
 	// provenUntil is when the session's touches stop showing that it could act on a grant.
@@ -222,6 +224,9 @@ func (r *Register) Touch(session lease.Session, touch *wire.Touch, part *wire.To
 	if part.LastsMs > 0 {
 		e.answeredAt = r.now
 		e.byHomes = false
+	}
+	if milliseconds(part.LastsMs) > sparedTime {
+		e.excusedSince = Never
 	}
 	e.seen = r.resumedAt != longAgo
 	e.starved = part.Starved

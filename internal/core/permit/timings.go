@@ -26,6 +26,8 @@ const (
 	// A node that has lost its sponsors may be deaf. Until a cell's answer shows otherwise, it asks for only trialTime.
 	// After as long without two sponsors' answers it lets its supports lapse. A session with less than that left inherits nothing.
 	trialTime = 4 * time.Second
+	// A session whose time is up by its cell's fault gets sparedTime to show that it works.
+	sparedTime = permitTime - touchEvery
 	// A permit runs out only after its cell has served for settleTime while the next touch was due.
 	settleTime = 4 * time.Second
 	// A cell that blames itself for late touches does so for longestExcuse.

@@ -43,7 +43,7 @@ func (h *Holder) TimeLeft(now time.Duration, id uint64) (left time.Duration) {
 		return 0
 	}
 	for _, l := range s.links {
-		if l.holds && l.lossy() {
+		if l.holds && l.lossy() && l.workBy != longAgo {
 			left = min(cmp.Or(left, Never), cmp.Or(l.workBy-now, -1))
 		}
 	}
