@@ -399,7 +399,11 @@ type Withdrawal struct {
 	// With a warning: they are heard, and say that their writes are blocked.
 	Blocked bool `protobuf:"varint,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	// The sessions have been heard again, so what was said of these supports should end none of them.
-	Retracted     bool `protobuf:"varint,150,opt,name=retracted,proto3" json:"retracted,omitempty"`
+	Retracted bool `protobuf:"varint,150,opt,name=retracted,proto3" json:"retracted,omitempty"`
+	// Alone, from a node: a touch that is on its way, and contests its sessions' withdrawals. Cells of 0.6.0 ignore it.
+	Contesting *Touch `protobuf:"bytes,151,opt,name=contesting,proto3" json:"contesting,omitempty"`
+	// With that: it comes from a voter, and goes no further.
+	PassedOn      bool `protobuf:"varint,152,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +483,20 @@ func (x *Withdrawal) GetBlocked() bool {
 func (x *Withdrawal) GetRetracted() bool {
 	if x != nil {
 		return x.Retracted
+	}
+	return false
+}
+
+func (x *Withdrawal) GetContesting() *Touch {
+	if x != nil {
+		return x.Contesting
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetPassedOn() bool {
+	if x != nil {
+		return x.PassedOn
 	}
 	return false
 }
@@ -818,6 +836,8 @@ type Touch_Session struct {
 	Lossy bool `protobuf:"varint,8,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// The node is short of processor time, which may be why.
 	Starved bool `protobuf:"varint,9,opt,name=starved,proto3" json:"starved,omitempty"`
+	// The session has leases, and its last permit is about to lose its supports. It changes no state.
+	Contests bool `protobuf:"varint,10,opt,name=contests,proto3" json:"contests,omitempty"`
 	// The session's TTL at this node, which need not be the one that it attached with. It changes no state.
 	TtlMs         uint32 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -910,6 +930,13 @@ func (x *Touch_Session) GetStarved() bool {
 	return false
 }
 
+func (x *Touch_Session) GetContests() bool {
+	if x != nil {
+		return x.Contests
+	}
+	return false
+}
+
 func (x *Touch_Session) GetTtlMs() uint32 {
 	if x != nil {
 		return x.TtlMs
@@ -921,12 +948,12 @@ var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\xf9\x02\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\x95\x03\n" +
 	"\x05Touch\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
-	"\bsponsors\x18\x04 \x03(\tR\bsponsors\x1a\xea\x01\n" +
+	"\bsponsors\x18\x04 \x03(\tR\bsponsors\x1a\x86\x02\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +
@@ -935,7 +962,9 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\bafter_ms\x18\x05 \x01(\rR\aafterMs\x12\x16\n" +
 	"\x06narrow\x18\x06 \x01(\bR\x06narrow\x12\x14\n" +
 	"\x05lossy\x18\b \x01(\bR\x05lossy\x12\x18\n" +
-	"\astarved\x18\t \x01(\bR\astarved\x12\x15\n" +
+	"\astarved\x18\t \x01(\bR\astarved\x12\x1a\n" +
+	"\bcontests\x18\n" +
+	" \x01(\bR\bcontests\x12\x15\n" +
 	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\"\xe6\x01\n" +
 	"\aTouched\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
@@ -968,7 +997,7 @@ const file_wire_permit_proto_rawDesc = "" +
 	"unanswered\x18\x8c\x01 \x01(\bR\n" +
 	"unanswered\x12\x14\n" +
 	"\x05round\x18\x0e \x01(\x06R\x05round\x12\x19\n" +
-	"\bclock_us\x18\x10 \x01(\x04R\aclockUs\"\xc8\x01\n" +
+	"\bclock_us\x18\x10 \x01(\x04R\aclockUs\"\x9c\x02\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1a\n" +
@@ -977,7 +1006,11 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\x06rounds\x18\x06 \x03(\x06R\x06rounds\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\bR\awarning\x12\x18\n" +
 	"\ablocked\x18\x05 \x01(\bR\ablocked\x12\x1d\n" +
-	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\"s\n" +
+	"\tretracted\x18\x96\x01 \x01(\bR\tretracted\x124\n" +
+	"\n" +
+	"contesting\x18\x97\x01 \x01(\v2\x13.kestrel.wire.TouchR\n" +
+	"contesting\x12\x1c\n" +
+	"\tpassed_on\x18\x98\x01 \x01(\bR\bpassedOn\"s\n" +
 	"\aBarrier\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -1033,13 +1066,14 @@ var file_wire_permit_proto_goTypes = []any{
 }
 var file_wire_permit_proto_depIdxs = []int32{
 	8, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
-	2, // 1: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
-	4, // 2: kestrel.wire.RenewalMessage.barriers:type_name -> kestrel.wire.Barrier
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 1: kestrel.wire.Withdrawal.contesting:type_name -> kestrel.wire.Touch
+	2, // 2: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
+	4, // 3: kestrel.wire.RenewalMessage.barriers:type_name -> kestrel.wire.Barrier
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_permit_proto_init() }

@@ -85,6 +85,11 @@ func (p *held) supported() uint64 {
 // falters reports whether there is a permit, and its supports cannot be relied on.
 func (p *held) falters() bool { return p != nil && p.panel != nil && p.panel.failing }
 
+// losesSupports reports whether there is a permit, and two of its supports may soon be withdrawn.
+func (p *held) losesSupports() bool {
+	return p.falters() || p != nil && p.panel != nil && p.supported()+2 <= p.panel.echoed
+}
+
 // lagsBehind reports whether a stand-in, which the permit does not name, has answered two renewals that its own supports have not.
 // It has then lost one support and is losing another, though its panel does not fail.
 func (p *held) lagsBehind(next held) bool {

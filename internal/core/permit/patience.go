@@ -17,7 +17,7 @@ func (r *Register) mayBlame(e *entry, withdrawn bool, commitTime time.Duration) 
 	spent := r.now >= r.budgetEnds(e)
 	hadItsChance := withdrawn && r.servedThroughWithdrawal(e, commitTime) || (!withdrawn || spent) && r.servedWhileDue(e)
 	if !spent {
-		return hadItsChance && !r.mayHoldTouchOf(e)
+		return hadItsChance && !e.contested(r.now) && !r.mayHoldTouchOf(e)
 	}
 	return hadItsChance && !r.holdsTouchOf(e)
 }

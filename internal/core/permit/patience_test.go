@@ -261,3 +261,17 @@ func TestALinkThatHasAskedForNothingLeavesTheTimeLeftAlone(t *testing.T) {
 	s.holder.planChanged(s.now)
 	require.Equal(t, left, s.holder.TimeLeft(s.now, theSession))
 }
+
+func TestContestsKeepASessionNoLongerThanItsPermit(t *testing.T) {
+	s := newStage(t)
+	for _, command := range []string{"start 1.7s", "run 3.4s", "cut node cell,b,b2,c,c2"} {
+		s.play(strings.Fields(command))
+	}
+	cutAt := s.now
+	part := &wire.Touch_Session{Session: theSession, LastsMs: 4000, Contests: true}
+	for !s.ended && s.now < time.Minute {
+		s.register.Contest(&wire.Touch{Sessions: []*wire.Touch_Session{part}})
+		s.run(period)
+	}
+	require.InDelta(t, permitTime, s.now-cutAt, float64(touchGap))
+}

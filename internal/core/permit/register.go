@@ -59,6 +59,7 @@ type entry struct {
 	notices  []notice
 	sendings []sending
 	sponsors []string
+	contest  contest
 	// These stand for permits that this replica has not seen.
 	brought      []brought
 	assumedUntil time.Duration

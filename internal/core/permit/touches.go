@@ -103,6 +103,7 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	wish.sentAt = now
 	wish.start = l.session.start(now, wish.panel)
 	wish.since = l.cell.askedAt
+	contests := l.holds && lasts > touchGap && l.latest().losesSupports()
 	wish.state = underWay
 	l.permits = append(l.permits, wish)
 	l.noteSole()
@@ -114,6 +115,7 @@ func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session
 	asked := &wire.Touch_Session{Session: l.session.id, LastsMs: uint32(lasts.Milliseconds()), Narrow: h.narrow() || l.session.narrow}
 	l.toldNarrow = asked.Narrow
 	asked.Lossy = l.panel != nil && (l.panel.failing || l.panel.lossy)
+	asked.Contests = contests
 	asked.Starved = now < h.starvedUntil
 	asked.TtlMs = uint32(l.session.ttl.Milliseconds())
 	l.date(wish, asked)

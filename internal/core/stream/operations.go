@@ -87,6 +87,7 @@ func (c *Caller) Submit(operations ...*Operation) {
 		}
 		c.submitted++
 		op.number, op.submittedAt, op.weight, op.search.Home = c.submitted, c.now, Weight(op.Body), op.Home
+		c.announce(op)
 	}
 	c.route(operations)
 }

@@ -73,15 +73,3 @@ func TestAnOwnerThatDiesAsItsNodeStopsStillKeepsItsRecordForSeconds(t *testing.T
 		require.Greater(t, took, 2*limits.DefaultTTL, "the known issue is gone")
 	})
 }
-
-// The node reaches four voters of five. It takes over a second to try one of them in place of the leader.
-func TestAnOwnerThatLosesItsLeaderAndSponsorsAtOnceIsStillEvicted(t *testing.T) {
-	require.Equal(t, healthyOwners, brokenBy(t, func(s scene) {
-		owner, _ := s.owner("D2", 0)
-		s.runFor(15 * time.Second)
-		owner.site.sponsorless = true
-		s.runFor(600 * time.Millisecond)
-		s.network.split([]*site{owner.site}, []*site{s.cell.leader()})
-		s.runFor(5 * time.Second)
-	}))
-}

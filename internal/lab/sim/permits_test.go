@@ -166,3 +166,17 @@ func TestANewLeaderKeepsAnOwnerThatLostItsSponsorsMeanwhile(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOwnerThatLosesItsLeaderAndSponsorsAtOnceKeepsItsRecord(t *testing.T) {
+	for cutAfter := time.Duration(0); cutAfter <= 800*time.Millisecond; cutAfter += 200 * time.Millisecond {
+		script(t, func(s scene) {
+			owner, held := s.owner("D2", 0)
+			s.runFor(15 * time.Second)
+			owner.site.sponsorless = true
+			s.runFor(cutAfter)
+			s.network.split([]*site{owner.site}, []*site{s.cell.leader()})
+			s.runFor(15 * time.Second)
+			s.keeps(owner, held)
+		})
+	}
+}
