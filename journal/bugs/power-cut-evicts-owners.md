@@ -35,3 +35,12 @@ In the traced one, samples of a voter that had not been reached for 8 s fell to 
 The earlier traces point to what is left. A client that is in doubt tries other nodes. At each, its first touches ask for no time or for a trial, and a useful permit takes three commits in a row. A starved cell needs seconds for each, and can end the session first.
 
 `kestrel drill blackout` also cuts the controllers' power. With the same flags and only the pings for touches, it passed its one run: every record was written again 26 s after the nodes had started, and none moved twice.
+
+## A second trace
+
+| Cause | Fix | Test |
+|---|---|---|
+| Sponsors heard a controller that was going from node to node, and missed it again. That cancelled its permit from the cell's return, and it was ended after 4 s | In a starved cell, withdrawals count only once the session has had a permit since the return, or after 10 s | `TestAStarvedCellGivesEachSessionAPermitFromItsReturn` |
+| [Spared sessions asked for no time](spared-session-asks-for-nothing.md) | See that page | |
+
+**Cost:** a dead owner of a starved cell that has been away is replaced 10 s after its return, and not 4.

@@ -267,11 +267,11 @@ func TestContestsKeepASessionNoLongerThanItsPermit(t *testing.T) {
 	for _, command := range []string{"start 1.7s", "run 3.4s", "cut node cell,b,b2,c,c2"} {
 		s.play(strings.Fields(command))
 	}
-	cutAt := s.now
+	permitEnds := s.register.entries[theSession].permitsEnd()
 	part := &wire.Touch_Session{Session: theSession, LastsMs: 4000, Contests: true}
 	for !s.ended && s.now < time.Minute {
 		s.register.Contest(&wire.Touch{Sessions: []*wire.Touch_Session{part}})
 		s.run(period)
 	}
-	require.InDelta(t, permitTime, s.now-cutAt, float64(touchGap))
+	require.InDelta(t, permitEnds, s.now, float64(2*period))
 }

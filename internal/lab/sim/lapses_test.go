@@ -146,8 +146,7 @@ func TestTwoOutagesInARowEvictNoLongTTL(t *testing.T) {
 		return count
 	}
 	require.Zero(t, evictions(600*time.Millisecond))
-	// A known issue: a ping, a stale touch and a fresh one take up to 0.52 s from there.
-	evicted := evictions(500 * time.Millisecond)
-	require.LessOrEqual(t, evicted, 3)
-	require.Positive(t, evicted, "the known issue is gone: demand none")
+	require.Zero(t, evictions(500*time.Millisecond))
+	// A known issue: a ping, a stale touch and a fresh one take longer than this.
+	require.Positive(t, evictions(200*time.Millisecond), "the known issue is gone: demand none")
 }
