@@ -32,6 +32,9 @@ func (s *Session) reserve(ctx context.Context, host Host, amounts map[string]int
 	if home == "" || strings.Contains(home, "/") {
 		return nil, failf(ErrInvalid, "host %q has no label %s that names the home of its reservations", host.ID, reservation.HomeLabel)
 	}
+	// Either the check sees a drain, or that waits for this call.
+	s.reserving.Add(1)
+	defer s.reserving.Add(-1)
 	if err := s.checkReserving(amounts); err != nil {
 		return nil, err
 	}
@@ -112,6 +115,8 @@ func (s *Session) checkReserving(amounts map[string]int64) error {
 	case s.controller.Pool != "" || !reservation.Held(s.controller.Name+"@", ""):
 		// An heir could inherit a reservation that had yet to be checked.
 		return failf(ErrInvalid, "a session that reserves can have no pool, nor the name %s", reservation.Sweeper)
+	case s.drainsTo.Load() > 0:
+		return failf(ErrInvalid, "a session that has drained to a successor can reserve no more")
 	case len(amounts) == 0:
 		return failf(ErrInvalid, "a reservation needs at least one amount")
 	}

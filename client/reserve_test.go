@@ -146,3 +146,25 @@ func TestEveryPublicCallEndsInTimeIfNothingAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestNoUncheckedReservationIsLeftForASuccessor(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.locked(func() { s.a.drains = make([]error, 1000) })
+		drainsSent := func() (sent int) {
+			s.a.locked(func() { sent = 1000 - len(s.a.drains) })
+			return sent
+		}
+		s.is(<-s.reserve("free"), nil)
+		outcome := s.reserve("full")
+		drained := start(func() error { return s.session.DrainTo(s.Context(), "next") })
+		deletion := s.a.next()
+		time.Sleep(time.Second)
+		s.holds(drainsSent() == 0, "the drain has overtaken the reservation's deletion")
+		deletion.succeed(1)
+		s.is(<-outcome, client.ErrHeld)
+		s.isUnknown(<-drained)
+		s.holds(drainsSent() > 0, "the drain was not sent")
+		_, err := s.session.Reserve(s.Context(), s.hostOfOneCore("free"), oneCore, nil)
+		s.is(err, client.ErrInvalid)
+	})
+}
