@@ -15,6 +15,8 @@ type outsideWrites struct {
 	sentAt time.Time
 	// apart is the size of the last if it took another connection than the session's, so that no probe waits behind it.
 	apart int
+	// fixed says that it went to the client's first node, wherever the session is.
+	fixed bool
 	// answered says that one has been answered since the last renewal.
 	answered bool
 }
@@ -28,11 +30,32 @@ func (l *Lease) NoteWrite(bytes int) (answered func()) {
 	return l.session.noteOutsideWrite(len(l.key) + max(bytes, 0))
 }
 
+// NoteFixedWrite is [Lease.NoteWrite] for a process that writes only to the client's first node. If it cannot reach
+// that one, the session counts as cut off even though another serves it.
+func (l *Lease) NoteFixedWrite(bytes int) (answered func()) {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	answered = l.session.noteOutsideWrite(len(l.key) + max(bytes, 0))
+	l.session.outside.fixed = true
+	return answered
+}
+
+// nodeOf is where the last outside write of a session went, given the node that serves that.
+func (c *Client) nodeOf(outside outsideWrites, serving *node) *node {
+	if !outside.fixed {
+		return serving
+	}
+	if first, err := c.node(c.listed[0]); err == nil {
+		return first
+	}
+	return serving
+}
+
 // noteOutsideWrite needs the lock.
 func (s *Session) noteOutsideWrite(apart int) (answered func()) {
 	o := &s.outside
 	o.count++
-	o.sentAt, o.apart = time.Now(), apart
+	o.sentAt, o.apart, o.fixed = time.Now(), apart, false
 	number := o.count
 	return func() {
 		s.mu.Lock()

@@ -82,6 +82,24 @@ func TestAnotherProcessesUnansweredWriteShowsAStallIfLargePacketsDoNotCross(t *t
 	}
 }
 
+func TestOnlyAWriterThatStaysAtADeadFirstNodeShowsAStall(t *testing.T) {
+	for _, fixed := range []bool{false, true} {
+		playThrough(t, client.Controller{}, []string{"dead:1", "a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+			if addr == "dead:1" {
+				return nil, net.ErrClosed
+			}
+			return dial(ctx, addr)
+		}, func(s *scene) {
+			if lease := s.inherit(); fixed {
+				lease.NoteFixedWrite(5)
+			} else {
+				lease.NoteWrite(5)
+			}
+			s.stalledFor(8*time.Second, 5*time.Second, fixed)
+		})
+	}
+}
+
 func TestASmallOutsideWriteThatIsLateShowsNoStall(t *testing.T) {
 	playMetered(t, true, func(s *scene, large *atomic.Int32) {
 		s.inherit().NoteWrite(5)

@@ -182,7 +182,7 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 	var exited <-chan struct{}
 	if h.program != nil {
 		exited = h.program.Gone()
-		go h.writes.Forward(h.record, uint64(lease.Fence()), lease.NoteWrite)
+		go h.writes.Forward(h.record, uint64(lease.Fence()), lease.NoteWrite, lease.NoteFixedWrite)
 	}
 	_ = h.printEvent(client.Granted, lease)
 	if h.program == nil {

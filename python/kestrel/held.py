@@ -24,7 +24,8 @@ def told(key: str, fence: int, size: int) -> Iterator[None]:
             holder.settimeout(_NOTICE_SECONDS)
             holder.sendto(f"{size} {secret} {event} {key} {fence}\n".encode(), "\0" + name[1:])
 
-    tell("sent")
+    # This client stays at its node when hold moves to another.
+    tell("sent-fixed")
     try:
         yield
     except Error as error:

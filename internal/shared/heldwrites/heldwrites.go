@@ -23,6 +23,8 @@ const (
 	maxNoticeBytes = 4 << 10
 
 	writeSent, writeAnswered = "sent", "answered"
+	// fixedWriteSent is from a writer that asks for no stand-in, as Python's HTTP client.
+	fixedWriteSent = "sent-fixed"
 	// standInQuestion begins a message that goes on with the secret and an address.
 	standInQuestion = "stand-in "
 )
@@ -63,7 +65,8 @@ func (n Listener) Close() {
 }
 
 // Forward calls note for each write under a fence, and what that returns for an answer, until the socket is closed.
-func (n Listener) Forward(key string, fence uint64, note func(bytes int) (answered func())) {
+// For a write that does not follow the holder to other nodes, it calls noteFixed.
+func (n Listener) Forward(key string, fence uint64, note, noteFixed func(bytes int) (answered func())) {
 	for answered, buffer := func() {}, make([]byte, maxNoticeBytes); n.conn != nil; {
 		size, from, err := n.conn.ReadFrom(buffer)
 		if err != nil {
@@ -80,6 +83,8 @@ func (n Listener) Forward(key string, fence uint64, note func(bytes int) (answer
 		switch string(buffer[:size]) {
 		case notice(n.secret, writeSent, key, fence, bytes):
 			answered = note(bytes)
+		case notice(n.secret, fixedWriteSent, key, fence, bytes):
+			answered = noteFixed(bytes)
 		case notice(n.secret, writeAnswered, key, fence, bytes):
 			answered()
 		}

@@ -16,10 +16,13 @@ func TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence(t *testing.T) {
 	}
 	notices, heard := Listen(), make(chan string, 8)
 	defer notices.Close()
-	go notices.Forward("home/key", 7, func(bytes int) func() {
-		heard <- fmt.Sprint(writeSent, bytes)
-		return func() { heard <- writeAnswered }
-	})
+	note := func(event string) func(int) func() {
+		return func(bytes int) func() {
+			heard <- fmt.Sprint(event, bytes)
+			return func() { heard <- writeAnswered }
+		}
+	}
+	go notices.Forward("home/key", 7, note(writeSent), note(fixedWriteSent))
 	_, setting, _ := strings.Cut(notices.Setting(), "=")
 	t.Setenv(holderVariable, setting+"guess")
 	tellHolder(writeSent, "home/key", 7, 42)
@@ -29,6 +32,8 @@ func TestAHolderHearsOnlyOfItsProgramsWritesUnderItsFence(t *testing.T) {
 	tellHolder(writeSent, "home/key", 7, 42)
 	tellHolder(writeAnswered, "home/key", 7, 42)
 	require.Equal(t, []string{writeSent + "42", writeAnswered}, []string{<-heard, <-heard})
+	tellHolder(fixedWriteSent, "home/key", 7, 42)
+	require.Equal(t, fixedWriteSent+"42", <-heard)
 
 	// A holder that is paused or gone holds no write up.
 	paused := Listen()
@@ -48,7 +53,7 @@ func TestAHolderTellsOnlyItsProgramWhereItsSessionIs(t *testing.T) {
 	holder := Listen()
 	defer holder.Close()
 	holder.StandIn = func(addr string) string { return map[string]string{"own:7400": "neighbour:7400"}[addr] }
-	go holder.Forward("home/key", 7, nil)
+	go holder.Forward("home/key", 7, nil, nil)
 	_, setting, _ := strings.Cut(holder.Setting(), "=")
 	t.Setenv(holderVariable, setting)
 	require.Eventually(t, func() bool { return StandIn("own:7400") == "neighbour:7400" }, time.Minute, time.Millisecond)
