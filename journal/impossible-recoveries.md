@@ -53,7 +53,8 @@ The two histories of [the crashed disk](#a-crashed-disk-that-nobody-can-prove) s
 
 In the first an owner's lease goes on. So it does in the second, although the lost entries may have ended it, and it writes again under a fence that is older than a lost grant's.
 The lost entries may have ended any lease, so only ending all of them at every vouch would avoid that. We tried it, by withdrawing each held record as an era begins.
-`TestAnOperatorsWordRevivesABareMajority` then failed: since 0.4.0 an owner writes on after a true vouch. No design can have both, and we kept what holds for a true word.
+`TestAnOperatorsWordRevivesABareMajority` then failed: since 0.4.0 an owner writes on after a true vouch. No design can have both, and at first we kept what holds for a true word.
+The brief chooses the other, so [a vouch now ends them all](bugs/wrong-vouch-revives-lease.md).
 
 [New fences can be kept above the lost ones](bugs/wrong-vouch-after-move-lowers-fence.md), because the first history does not mind a gap.
 
@@ -86,3 +87,19 @@ This is a model-made review, by a model that wrote none of the arguments in the 
 | [A retired cell starts cut off](retiring-cells.md#stopped-voters-that-start-cut-off) | Letting clients carry the news. One that has been behind the cut all along has none | Holds |
 | [A second founding](founding-on-named-disks.md#what-stops-a-second-founding) | A ticket that is used once: a copy of the folder has it too. One that expires: that narrows the time, and needs a date. The first founding must succeed without the other sites, from the same files | Holds |
 | [A machine from before growth](bugs/machine-from-before-growth-serves.md) | Making every single site whose disk is from before 0.6.0, and has no mark, wait for one vouch | **Not impossible.** That is safe. But the same bytes are a single site that is upgraded by a reboot, which must open by itself (`TestReleasedFolderOpens`). And a whole image also has the old program, which no fix reaches |
+
+## A second review
+
+This one is model-made too, by a model that wrote neither the arguments nor the first review. It is reasoning, but for the runs that it links.
+
+| Argument | What was tried against it | Verdict |
+|---|---|---|
+| A wrong vouch loses writes | Asking the sponsors and the owner's node, which are no voters and have seen log indexes. They can all be at the sites that are away | Holds. Asking them would narrow it, and was not built |
+| A wrong vouch revives leases | Its premise, that a true vouch must keep them. The brief does not ask that | **A choice,** and [now made the other way](bugs/wrong-vouch-revives-lease.md) |
+| A voter restored with its memory | A counter that C must raise at D or E for each write. Then A, B and C cannot commit alone | Holds |
+| A whole old membership, and a retired cell that starts cut off | Having the client's node bring its maps. It can be one of those on images | Holds |
+| A second founding | [Images from within the founding](bugs/reinstalled-founder-stops-founding.md#images-from-within-the-founding) | Holds, and reaches further than the manual said |
+| Fences after a vouch | A counter for each home ends the case of a lost arrival, but not that of two lost vouches, which gives the same numbers. Refusing while some cell is silent only asks for the same word again, with `--force`. A date that outruns a step in a minute uses up its 2^42 fences in 46 days | Holds for some history. **The lost arrival is not impossible to fix.** It needs the counter in every export, backup and recovery, and was not tried |
+| Fences after two forgotten restores | Taking the generation from the date. With 511 until 2060, each lasts 24 days, and restores come in runs | Holds |
+| [A machine from before growth](bugs/machine-from-before-growth-serves.md#behind-a-cut) | The wait for a vouch was built and run | It works, and stops every single site of a released version that is upgraded by a reboot |
+| A crashed disk, and a split during a change | Nothing beyond the first review | Hold |

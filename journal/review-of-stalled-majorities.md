@@ -28,3 +28,22 @@ Adding and removing one voter at a time passes through six voters, where the sam
 
 **The refusal is needed while moves need no parent.** In one history the lost cell still had a home. In the other the home had just moved to the cell that is now cut off, which serves it behind the cut.
 All who can be asked may have seen the same, so to recover it in the first gives it two servers in the second. [Noting each move in the root](retiring-cells.md#options) would lift that, and would stop moves whenever the root is down.
+
+## Six voters by default: a trial
+
+A further model-made review, by a reader who wrote none of the above, checked the arguments for [the reboot](bugs/reboot-after-region-loss.md) and [the moving split](bugs/moving-split-stops-cell.md). Both hold.
+Each rests on one restored disk that nothing can expose, so a rule that serves there gives up promise 2. It then built the program with `2-2-2` as the default spread, and ran each case once.
+
+| Case | Result |
+|---|---|
+| `failover/reboot-after-region-loss`, nine sites | Passes, in 8.4 s |
+| `failover/moving-split-stops-cell`, five sites | **Still fails.** Six voters do not fit, so it gets five |
+
+**The default stays five.**
+
+- It helps neither fleets of five sites nor any that exists, since a group never changes its size.
+- It would trade rare stalls for another. Five voters serve on one side of every split in two, and six on neither if it falls three against three. That keeps the promise's words, and serves fewer.
+- It is not small. By our reading, `checkSpread` would refuse the unchanged topology file of a cluster of five that names no spread, so the default would have to depend on the cluster.
+- Each failover's burst goes to one more replica, and full links are a known issue already. The drills and the rest of `failover` were not run with it.
+
+No other safe default was found. Durable marks need a second device.

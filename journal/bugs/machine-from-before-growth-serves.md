@@ -7,3 +7,14 @@
 - **Cost:** a single site whose upgrade is a reboot starts 5 s later after reboots, until it has once restarted on its mark. One that is called by a site which never joined stops, until that site is off and the file is deleted.
 - **Limit:** while nobody reaches it, it [equals a cluster of one site](../impossible-recoveries.md#a-whole-old-membership-behind-a-cut) and serves. Two old machines from a cluster of three voters still need `voters: 5`, which old files lack.
 - **Tests:** the case, `TestAnOnlyVoterStopsOnceItsClusterHasGrown`.
+
+## Behind a cut
+
+**Tried, and not kept:** in `mayBeReplaced`, an only voter without a mark or the file `only-voter` waited for another site's maps or a vouch, even if it listed no other site.
+`media/cut-machine-from-before-growth-serves` then passed. `TestReleasedFolderOpens` failed for all of 0.3.0 to 0.6.0, since no single site started by itself.
+
+**No rule does both.** The image was taken while the cluster had one site. Had it never grown, the same bytes, with the same silence around them, would be its upgrade by a reboot.
+Its clients cannot settle it: one with an identity from before the growth is the same in both. Nor can the image's age, since a site may be off for as long.
+A model that did not write the limit above made this attempt and checked the argument.
+
+The wait would also guard little. The scene needs the new program on the old machine, and an image of a whole machine has the old one.

@@ -25,4 +25,4 @@ B1, B2 and C end with the same disks, and have heard the same messages. If they 
 | Let A1 and C, which meet every majority of four, give A2 its vote back | That is the second history, and loses the write |
 | **Keep the bench** | Kept. We take one machine's reboot to be likelier than the loss of a second region, and have not measured it |
 
-Six voters bench nobody, and survive the reboot too.
+Six voters bench nobody, and survive the reboot too. They need six sites, so [as a default they did not end the case](../review-of-stalled-majorities.md#six-voters-by-default-a-trial). That review also checked the argument above.

@@ -10,7 +10,7 @@ Found by the developers, as what was left of [an earlier bug](copied-backup-repe
 That also covers backups of 0.4.0, which have no ledger.
 
 **Still open.** It does not help if the ledger lacks two restores, if a date is wrong, or if the earlier cluster outran the date: by over 4,096 grants a second in one cell, a recovery or a vouch (hours).
-A rule that covered two lost restores [would need a right date even when the ledger is right](../impossible-recoveries.md#fences-after-a-leap-that-left-no-trace), so the promises still assume an unused generation.
+A rule that covered two lost restores [would need a right date even when the ledger is right](../impossible-recoveries.md#fences-after-a-leap-that-left-no-trace), so the promises still assume an unused generation. [A second review](../impossible-recoveries.md#a-second-review) agrees.
 
 **Cost.** The dates take the first quarter of each generation, and so 128 of its 512 recoveries.
 

@@ -8,4 +8,5 @@
 - **Tried:** [the rule for recovery elections](former-voters-revive-cell.md) was loosened in the model to a majority with two proofs of five (variant 8). Spin finds that loss with one old disk.
 - **What would:** a proof that outlives a reboot and not a restore, such as [a mark on a second device](../durable-marks.md), which is now offered, or [a sixth voter](../voter-spread.md#six-voters), which is too. Dropping a silent voter sooner than after 4 s would [narrow the window](../second-failure.md), but not below the 1.1 s
   that an election takes, and would change voters in the middle of every failover.
+- **Checked** by a model that did not write this. The argument holds. Six voters by default [pass the case, and were not adopted](../review-of-stalled-majorities.md#six-voters-by-default-a-trial).
 - **Test:** the case, and `TestAnOperatorsWordRevivesABareMajority` for the way out.

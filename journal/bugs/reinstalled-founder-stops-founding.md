@@ -9,3 +9,18 @@
 - **Left:** new disks at most of the founders still stop it, as they would stop any group, and status says so.
 - **Cost:** a small file at the root's founders, and a few syncs during the founding.
 - **Tests:** the case, and `TestAFoundingIsStuckOnlyOnceMostAgreedDisksAreGone`. `fleet/stuck-founding-names-way-on` needs a founding that is stuck, so it now replaces three disks where it replaced one.
+
+## Images from within the founding
+
+A later model-run test asked whether old copies of `founders.json` allow a second founding. Five founders were imaged while a firewall held their founding up. The cluster then started and saved a write, and some went back. Each row is one run.
+
+| Images | Other founders | Result |
+|---|---|---|
+| 2 | Intact, and cut off from those two | The record kept its value, and its fence rose |
+| 2 | New disks, with or without `--new-cluster` | Nothing is granted |
+| 3 | New disks, without `--new-cluster` | Nothing is granted |
+| 3 | New disks, with `--new-cluster` | **A blank record under fence 1.** 0.6.0 granted nothing |
+| 5 | | A blank record under fence 1 |
+
+So the fix has a cost that we had missed. Every founder must still lose its disk, and each new one needs the operator's word. But a founding that goes on keeps its incarnation, so by our reading other nodes would take this one for old disks of their own cluster.
+The disks and messages are those of a first founding in which two disks were replaced, so only undoing the fix would refuse it. The promises now name such images.

@@ -11,6 +11,6 @@
 - **Why a step for each era:** with the date alone, a cell is ahead of it for the 4.5 hours after a vouch, and two wrong ones in that time would give the same fences.
 - **Cost:** a vouch can take 4 s longer. Fences then have 12 digits or more. A generation has room for about 380 recoveries, where it had 500.
 - **Left:** fences can still fall if no replica that answers has seen the lost leap, *and* the date does not cover it. That takes a wrong date, a recovery in this generation, a source with more vouches than this cell in the last hours, or over 4,096 grants a second since the source's leap.
-  [Some such gap must stay](../impossible-recoveries.md#fences-after-a-leap-that-left-no-trace), though this one may not be the least.
+  [Some such gap must stay](../impossible-recoveries.md#fences-after-a-leap-that-left-no-trace), though this one is not the least: [a second review](../impossible-recoveries.md#a-second-review) found that a counter for each home would narrow it.
 - **Tests:** the case, `cases/media/wrong-vouch-loses-home-ahead-of-date`, `TestAVouchPassesAnEarlierOneThatItKnowsNothingOf`, `TestAnEraPassesTheFencesOfOtherCellsWithoutADate` and `TestARecoveryPassesAVouchOfAnyDate`.
   `TestAVouchStillStaysBelowAnUnseenCellThatIsAheadOfTheDate` shows what is left.

@@ -1,0 +1,29 @@
+# A wrong vouch let a replaced owner write again
+
+- **Found by** the developers, as what was left of [an earlier bug](vouch-accepts-recent-image.md) (`cases/media/wrong-vouch-revives-lease`).
+- **Showed:** fence 2 was granted, and a wrong vouch lost that entry. A write under fence 1 was then saved, and its owner kept the record.
+- **Cause:** an era raised only new fences. The lost entries may have ended any lease.
+- **Fix:** before an era's first command, every held record gets a fence that nobody has been given, also in a frozen or arriving home. It stays with its session, which may still believe. The session is told that its lease is revoked,
+  and gets the new grant as a *repeated* one, which the protocol already has clients give back. So no library changes, and no timer is needed: a live owner's records move as soon as it has heard, and a dead one's when it expires.
+  Positions in sessions' streams leap too, or a session that had read the lost entries would miss the news.
+- **Not chosen:**
+  - Sparing an owner that still believes. After a stall nearly all are in doubt, and one whose lease was revoked by force may believe.
+  - Ending the sessions. A quick vouch would then make two believers.
+  - Withdrawing each record, which we had tried before. That keeps it from others for a whole permit.
+  - A plain new grant to the owner. An acquire that failed in the stall would make its caller the owner.
+- **Cost:** a true vouch ends the leases too. In one run of `cases/media/vouch-strands-records` a standby had the records 1.0 s after it. The entry took 0.55 s for 130,000 leases.
+  A vouch during the upgrade from 0.6.0 takes this effect only at `finish-upgrade`, and ends the leases of that moment.
+- **Left,** by reasoning, and all after a false word:
+  - If the lost entries held a home's whole departure, two cells serve it. If they held its whole arrival and the source is still frozen, it can arrive again with its old fences (`TestAHomeThatArrivesAgainAfterAVouchStillHasItsOldFences`).
+  - An owner whose grant was lost can believe for the rest of its permit, if the vouch comes within 11.4 s. Its writes are fenced.
+- **Tests:** the two cases, `TestAnEraEndsEveryEarlierLeaseAndWaitsForItsOwner`, `TestAnEraEndsTheLeasesOfAFrozenHome`, `TestACancelUndoesAnAcquireFromAnEarlierEra`.
+
+## Tests that changed
+
+These changes are model-made, and want a second reader.
+
+| Test | Change |
+|---|---|
+| `TestAnOperatorsWordRevivesABareMajority` | It demanded a write under the old fence, which is the bug. In the same 5 s the owner must now get a new lease and write, and the old fence must fail |
+| The simulator's model | A write under a fence from an earlier era breaks a rule. Its owner may believe until it hears, but only while the record is still its own. `TestNobodyCanVouchForADiskThatPeersKnowToBeOld` needs that, since it vouches within a permit |
+| `TestEachEraRaisesTheFencesOnce` | It releases its first record, which would now take one of the fences that it counts |
