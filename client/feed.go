@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/clock"
 )
@@ -95,7 +97,7 @@ func (c *Client) Feed(ctx context.Context, prefix string, cursor Cursor, options
 		for _, option := range options {
 			option(f)
 		}
-		ctx, cancel := context.WithCancel(ctx)
+		ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, kestrelv1.RelabelledHeader, "1"))
 		defer cancel()
 		pages, ended := make(chan feedPage), make(chan error, 1)
 		go func() { ended <- (&feedCalls{client: c, request: f.request, pages: pages}).run(ctx) }()

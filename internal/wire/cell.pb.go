@@ -3252,10 +3252,12 @@ type FeedPosition struct {
 	Relabelled uint64 `protobuf:"varint,9,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
 	// The home's cell is known to mark relabellings, as it does from format 7 on. If the consumer began before that,
 	// it is told all labels once, and has yet to get those of the keys after `labels_after`.
-	MarksLabels   bool    `protobuf:"varint,10,opt,name=marks_labels,json=marksLabels,proto3" json:"marks_labels,omitempty"`
-	LabelsAfter   *string `protobuf:"bytes,11,opt,name=labels_after,json=labelsAfter,proto3,oneof" json:"labels_after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarksLabels bool    `protobuf:"varint,10,opt,name=marks_labels,json=marksLabels,proto3" json:"marks_labels,omitempty"`
+	LabelsAfter *string `protobuf:"bytes,11,opt,name=labels_after,json=labelsAfter,proto3,oneof" json:"labels_after,omitempty"`
+	// The consumer has said that it reads them, ever since its snapshot or since it was last told all.
+	ReadsRelabelled bool `protobuf:"varint,12,opt,name=reads_relabelled,json=readsRelabelled,proto3" json:"reads_relabelled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeedPosition) Reset() {
@@ -3363,6 +3365,13 @@ func (x *FeedPosition) GetLabelsAfter() string {
 		return *x.LabelsAfter
 	}
 	return ""
+}
+
+func (x *FeedPosition) GetReadsRelabelled() bool {
+	if x != nil {
+		return x.ReadsRelabelled
+	}
+	return false
 }
 
 // HistoryRequest asks a site for events that it has seen as a replica of a cell, which it need no longer be.
@@ -7220,7 +7229,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\v_relabelledB\x0f\n" +
 	"\r_labels_after\";\n" +
 	"\tFeedQuery\x12.\n" +
-	"\x05homes\x18\x01 \x03(\v2\x18.kestrel.wire.WatchQueryR\x05homes\"\xf3\x02\n" +
+	"\x05homes\x18\x01 \x03(\v2\x18.kestrel.wire.WatchQueryR\x05homes\"\x9e\x03\n" +
 	"\fFeedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x1a\n" +
@@ -7237,7 +7246,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"relabelled\x12!\n" +
 	"\fmarks_labels\x18\n" +
 	" \x01(\bR\vmarksLabels\x12&\n" +
-	"\flabels_after\x18\v \x01(\tH\x00R\vlabelsAfter\x88\x01\x01B\x0f\n" +
+	"\flabels_after\x18\v \x01(\tH\x00R\vlabelsAfter\x88\x01\x01\x12)\n" +
+	"\x10reads_relabelled\x18\f \x01(\bR\x0freadsRelabelledB\x0f\n" +
 	"\r_labels_after\"\x81\x01\n" +
 	"\x0eHistoryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

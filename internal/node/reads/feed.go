@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
@@ -45,6 +46,8 @@ type feed struct {
 	forBackup  bool
 	lags       *lags
 	listing    listing
+	// readsRelabelled is the consumer's word. Those of 0.6.0 ignore relabellings, and yet save the positions after them.
+	readsRelabelled bool
 	// homes, and how many of the root's have been looked at, belong to the call's goroutine.
 	homes     map[string]bool
 	rootHomes int
@@ -73,6 +76,7 @@ func (s *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership
 	f := &feed{
 		server: s, who: who, reader: s.readerOf(ctx, who), stream: &sharedStream{ServerStream: stream}, id: rand.Text(), end: end,
 		began: time.Now(), forBackup: request.ForBackup, lags: newLags(), homes: map[string]bool{}, joining: map[group.ID][]*fedHome{},
+		readsRelabelled: len(metadata.ValueFromIncomingContext(ctx, kestrelv1.RelabelledHeader)) > 0,
 	}
 	defer context.AfterFunc(s.config.Leaving, func() {
 		end(failure.New(kestrelv1.Failure_REFUSED, "this node is stopping; resume the feed on another"))

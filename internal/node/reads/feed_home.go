@@ -137,19 +137,26 @@ func (h *fedHome) begin(ctx context.Context) (uint64, error) {
 	if reached := max(h.at.Revision, h.at.ListedAt); reached > now.Position {
 		return 0, failure.New(kestrelv1.Failure_COMPACTED, "home %q has reached only revision %d, and the cursor is at %d", h.name, now.Position, reached)
 	}
-	if h.at.InSnapshot && h.at.Settled == "" {
-		// The snapshot has yet to begin, and will show the earlier relabellings.
-		h.at.Relabelled = now.Relabelled
-	} else if now.MarksLabels && !h.at.MarksLabels {
-		h.at.LabelsAfter = new("")
-	}
-	h.at.MarksLabels = h.at.MarksLabels || now.MarksLabels
+	h.beginLabels(now.Relabelled, now.MarksLabels)
 	present, err := h.feed.server.follow(ctx, h.name, now)
 	if err != nil || !h.fromNow {
 		return present, err
 	}
 	h.fromNow, h.at.InSnapshot, h.at.Revision = false, false, present
 	return present, h.feed.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{h.batch(kestrelv1.FeedBatch_SYNCED, nil)}})
+}
+
+// beginLabels takes the home's last relabelling, and whether its cell marks them. A consumer that may have missed some is to be told all labels.
+func (h *fedHome) beginLabels(relabelled uint64, marks bool) {
+	missed := !h.at.MarksLabels || h.feed.readsRelabelled && !h.at.ReadsRelabelled
+	if h.at.InSnapshot && h.at.Settled == "" {
+		// The snapshot has yet to begin, and will show the earlier relabellings.
+		h.at.Relabelled = relabelled
+	} else if marks && missed {
+		h.at.LabelsAfter = new("")
+	}
+	h.at.MarksLabels = h.at.MarksLabels || marks
+	h.at.ReadsRelabelled = h.feed.readsRelabelled && (h.at.ReadsRelabelled || marks)
 }
 
 // awaitsMarks reports whether the fleet's format marks relabellings, and the home's position is from before that.
@@ -245,7 +252,7 @@ func (h *fedHome) snapshotPart(changes []*kestrelv1.Change) []*kestrelv1.FeedBat
 	if at := h.at; at.Revision >= at.ListedAt {
 		h.at = &wire.FeedPosition{
 			Incarnation: at.Incarnation, Revision: at.Revision, InSnapshot: !at.ListedAll, Settled: at.Listed,
-			Relabelled: at.Relabelled, MarksLabels: at.MarksLabels, LabelsAfter: at.LabelsAfter,
+			Relabelled: at.Relabelled, MarksLabels: at.MarksLabels, LabelsAfter: at.LabelsAfter, ReadsRelabelled: at.ReadsRelabelled,
 		}
 	}
 	kind := kestrelv1.FeedBatch_SYNCED

@@ -25,3 +25,13 @@ func TestOnlyABackupGetsARelabellingAsAChange(t *testing.T) {
 	require.Len(t, batches, 2)
 	require.True(t, batches[0].Changes[0].Relabelled)
 }
+
+func TestAConsumerIsToldAllLabelsOnceItBeginsToReadThem(t *testing.T) {
+	at := &wire.FeedPosition{Revision: 7}
+	for i, call := range []struct{ reads, toldAll bool }{{false, true}, {false, false}, {true, true}, {true, false}, {false, false}, {true, true}} {
+		h := &fedHome{feed: &feed{readsRelabelled: call.reads}, at: at}
+		h.beginLabels(3, true)
+		require.Equal(t, call.toldAll, at.LabelsAfter != nil, "call %d", i)
+		at.LabelsAfter = nil
+	}
+}
