@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,6 +84,28 @@ func TestAGraceLeavesTimeToPassTwoFrozenNeighbours(t *testing.T) {
 			s.holds(renewals > 0, "with a grace of %v, the working neighbour had no renewal in time", grace)
 		})
 	}
+}
+
+func TestASlowNeighbourThatRunsKeepsItsHeadStart(t *testing.T) {
+	var calledNext atomic.Bool
+	network := func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+		if addr == "next:1" {
+			calledNext.Store(true)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		// The neighbour's greeting is its sign of life.
+		time.Sleep(100 * time.Millisecond)
+		return dial(ctx, addr)
+	}
+	playThrough(t, client.Controller{}, []string{"a:1", "b:1", "next:1"}, network, func(s *scene) {
+		s.inherit()
+		s.a.locked(func() { s.a.onlySlow = true })
+		s.b.locked(func() { s.b.openTakes = 400 * time.Millisecond })
+		time.Sleep(time.Second)
+		s.a.hangFor(2 * time.Second)
+		s.b.locked(func() { s.holds(s.b.renewed > 0 && !calledNext.Load(), "the first neighbour was passed over") })
+	})
 }
 
 func TestALateFirstNodeIsTriedNoMoreThanOneThatRefuses(t *testing.T) {

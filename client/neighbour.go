@@ -36,8 +36,8 @@ type visits struct {
 // visit is a stay at one node.
 type visit struct {
 	addr string
-	// node is set once it has taken the guest.
-	node *node
+	// called is set at once, and node once that has taken the guest.
+	called, node *node
 	// renewals holds the newest that has yet to be sent.
 	renewals chan *kestrelv1.RenewRequest
 	// owed counts the renewals that it has been given since its last word, or for which it has not been open.
@@ -86,7 +86,7 @@ func (vs *visits) renew(request *kestrelv1.RenewRequest, addrs []string) {
 	s.mu.Lock()
 	defer s.unlock()
 	answers := func(v *visit) bool {
-		return v != nil && v.node != nil && v.owed < nextNeighbourAfter+vs.extraRenewals()
+		return v != nil && v.node != nil && v.owed < nextNeighbourAfter+vs.extraRenewals(v)
 	}
 	if !answers(vs.host) {
 		if i := slices.IndexFunc(vs.made, answers); i >= 0 {
@@ -99,9 +99,10 @@ func (vs *visits) renew(request *kestrelv1.RenewRequest, addrs []string) {
 	vs.flush()
 }
 
-// extraRenewals is how many more than usual a neighbour may leave unanswered. There is time for that only while the own node keeps the leases.
-func (vs *visits) extraRenewals() int {
-	if l := vs.session.pipeline.link; l != nil && l.spentGrace() {
+// extraRenewals is how many more than usual a neighbour may leave unanswered. Once the own node no longer keeps the leases,
+// there is time for that only if the neighbour is known to run.
+func (vs *visits) extraRenewals(v *visit) int {
+	if l := vs.session.pipeline.link; l != nil && l.spentGrace() && !v.called.runs() {
 		return 0
 	}
 	return vs.session.extraRenewals()
@@ -116,7 +117,7 @@ func (vs *visits) callMore(addrs []string) {
 		case v.node != nil:
 		case v.failedAt.IsZero():
 			v.owed++
-			awaited = awaited || v.owed <= vs.extraRenewals()/headStartShare
+			awaited = awaited || v.owed <= vs.extraRenewals(v)/headStartShare
 		case time.Since(v.failedAt) >= s.patience.Extra():
 			v.failedAt = time.Time{}
 			go vs.stay(v)
@@ -160,6 +161,9 @@ func (vs *visits) stay(v *visit) {
 	if err != nil {
 		return
 	}
+	s.mu.Lock()
+	v.called = n
+	s.unlock()
 	api, parting := kestrelv1.NewOwnershipClient(n.forRenewals()), vs.news != nil
 	attached, err := s.openAsGuest(ctx, api, parting)
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 
 	"example.com/kestrel/internal/net/socket"
 	"example.com/kestrel/internal/shared/buffers"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -45,15 +46,21 @@ type node struct {
 	data, control *grpc.ClientConn
 	// shared says that the two have once reached different nodes.
 	shared atomic.Bool
-	// watch is that of the data connection.
-	watch   *silenceWatch
-	reports *reportPipe
-	reads   *turnstile
+	// watch is that of the data connection, and controlWatch that of the other.
+	watch, controlWatch *silenceWatch
+	reports             *reportPipe
+	reads               *turnstile
 }
 
 func (n *node) close() {
 	n.data.Close()
 	n.control.Close()
+}
+
+// runs reports whether the node has just sent anything, to whichever session. It may be nil.
+func (n *node) runs() bool {
+	const lately = neighbourAfter * limits.RenewalPeriod
+	return n != nil && (n.watch.readWithin(lately) || n.controlWatch.readWithin(lately))
 }
 
 func (c *Client) node(addr string) (*node, error) {
@@ -68,13 +75,13 @@ func (c *Client) node(addr string) (*node, error) {
 	if _, _, err := net.SplitHostPort(addr); err != nil {
 		return nil, failf(ErrInvalid, "node address %q is not host:port", addr)
 	}
-	watch := newSilenceWatch()
+	watch, controlWatch := newSilenceWatch(), newSilenceWatch()
 	data, dataErr := c.dial(addr, watch)
-	control, controlErr := c.dial(addr, newSilenceWatch())
+	control, controlErr := c.dial(addr, controlWatch)
 	if err := errors.Join(dataErr, controlErr); err != nil {
 		return nil, failf(ErrInvalid, "node address %q: %v", addr, err)
 	}
-	c.nodes[addr] = &node{addr: addr, data: data, control: control, watch: watch, reports: new(reportPipe), reads: newTurnstile()}
+	c.nodes[addr] = &node{addr: addr, data: data, control: control, watch: watch, controlWatch: controlWatch, reports: new(reportPipe), reads: newTurnstile()}
 	return c.nodes[addr], nil
 }
 

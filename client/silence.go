@@ -30,8 +30,8 @@ const (
 // connection when the clock steps back. Its one timer runs only while calls are in progress.
 type silenceWatch struct {
 	origin time.Time
-	// heardAt is the time of the last read, since origin.
-	heardAt atomic.Int64
+	// readAt is the time of the last read, since origin. heardAt also counts a dial, which a frozen node's kernel accepts.
+	readAt, heardAt atomic.Int64
 
 	mu     sync.Mutex
 	conn   *grpc.ClientConn
@@ -92,6 +92,12 @@ func (w *silenceWatch) hear() { w.heardAt.Store(int64(time.Since(w.origin))) }
 
 func (w *silenceWatch) silence() time.Duration {
 	return time.Since(w.origin) - time.Duration(w.heardAt.Load())
+}
+
+// readWithin reports whether the node has sent anything in so long.
+func (w *silenceWatch) readWithin(length time.Duration) bool {
+	at := time.Duration(w.readAt.Load())
+	return at > 0 && time.Since(w.origin)-at < length
 }
 
 func (w *silenceWatch) begin(conn *grpc.ClientConn) {
@@ -161,6 +167,7 @@ func (s watchedSocket) Read(buffer []byte) (int, error) {
 	n, err := s.Conn.Read(buffer)
 	if n > 0 {
 		s.watch.hear()
+		s.watch.readAt.Store(s.watch.heardAt.Load())
 	}
 	return n, err
 }
