@@ -269,9 +269,12 @@ def check(path, outsiders=False):
         if kinds[0] != "granted" or wrong:
             breach("Released followed by Recalled or Lost" if wrong and wrong[0][0] == "released" else "events out of order", lease, kinds)
     resumed = {(row["c"], row["k"], row["f"]): row["e"] for row in by["event"] if row["kind"] == "resumed"}
+    # A controller that had to open at another site's node is listed there, and answers to its own site's name too.
+    names = {(row["name"], row["origin"]) for row in by["open"]}
     for row in by["handoff"]:
         following = successor.get((row["k"], row["f"]))
-        if row["r"] == "ok" and following and following["o"] != row["to"] and "/b/" not in row["k"]:
+        astray = following and following["o"] != row["to"] and (following["o"], row["to"]) not in names
+        if row["r"] == "ok" and astray and "/b/" not in row["k"]:
             breach("handoff went elsewhere", row, following)
         if row["r"] == "unknown" and resumed.get((row["c"], row["k"], row["f"]), 0) > row["e"]:
             breach("lease resumed after an unknown handoff", row)

@@ -433,7 +433,7 @@ func run(slot int, site, pool string) {
 			continue
 		}
 		c.session.Store(s)
-		note(row{"op": "open", "c": c.id, "name": c.name + "@" + s.Site(), "pool": pool, "ttl": terms.TTL.Seconds(), "failback": terms.Failback, "e": now()})
+		note(row{"op": "open", "c": c.id, "name": c.name + "@" + s.Site(), "origin": c.name + "@" + site, "pool": pool, "ttl": terms.TTL.Seconds(), "failback": terms.Failback, "e": now()})
 		mu.Lock()
 		running[slot] = c
 		mu.Unlock()
