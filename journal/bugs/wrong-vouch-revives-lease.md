@@ -11,7 +11,7 @@
   - Ending the sessions. A quick vouch would then make two believers.
   - Withdrawing each record, which we had tried before. That keeps it from others for a whole permit.
   - A plain new grant to the owner. An acquire that failed in the stall would make its caller the owner.
-- **Cost:** a true vouch ends the leases too. In one run of `cases/media/vouch-strands-records` a standby had the records 1.0 s after it. The entry took 0.55 s for 130,000 leases.
+- **Cost:** a true vouch ends the leases too. In one run of `cases/media/vouch-strands-records` a standby had the records 1.0 s after it. In two runs with 6,000 records under writes, the last was granted after 2.8 and 2.9 s. The entry took 0.55 s for 130,000 leases.
   A vouch during the upgrade from 0.6.0 takes this effect only at `finish-upgrade`, and ends the leases of that moment.
 - **Left,** by reasoning, and all after a false word:
   - If the lost entries held a home's whole departure, two cells serve it. If they held its whole arrival and the source is still frozen, it can arrive again with its old fences (`TestAHomeThatArrivesAgainAfterAVouchStillHasItsOldFences`).
