@@ -64,3 +64,21 @@ Port probing and the sidecar's protocol still have no model. Tests that need roo
 Three more cases failed once each while the cores were full, and passed on later runs. That suggests overload, and none was traced further:
 `clients/own-connections-leave-no-spare` lost 9 leases, `clients/agents-keep-sessions-out` lost 2, and `moves/controllers-start-at-once` had 124 calls fail.
 Six others gave no verdict until they had fewer neighbours.
+
+## Crowding on purpose
+
+Tests that had failed on full cores were run again beside copies of themselves. That found causes for [a crowded node's stop](bugs/orderly-stop-of-crowded-node.md),
+[a region's stop](bugs/stopping-region-fails-over-late.md) and [the evictions in `search-pauses`](bugs/patience-spent-twice.md). It found none for these:
+
+| Test | Copies, cores | Result |
+|---|---|---|
+| `clients/agents-keep-sessions-out` | 2, 4 | Passed 4 of 4, with its cores only 9 to 16% idle |
+| | 2, 2 | Lost about 50 leases in 2 of 2. Both fleets then share one core, which was never idle |
+| `clients/guests-take-room-of-dead-node` | 1, 2 | Passed 12 of 12, over three versions of the client |
+| | 2, 2 | No verdict in 4 of 4 |
+| `clients/own-connections-leave-no-spare`, `moves/controllers-start-at-once`, `failover/deaf-stuttering-leader-evicts` | 2, 2 | Each passed 2 of 2 |
+| `search/greedy-identity-empties-searches` | 2, 2 | 5 and 8 polite searches failed, of the 10 allowed |
+| The drill `dark-then-reboot` | 1, 2 | Passed 2 of 2 |
+| The drill `search-pauses` | 2, 2 | Refused searches before any fault in 13 of 24 |
+
+The cases' checker took a handoff for misdirected if its addressee had just opened again at a neighbour, and was listed there. It now knows each controller's own site too.
