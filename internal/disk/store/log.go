@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,8 +107,22 @@ func (s *Store) ReadLog(index, term uint64) []*raftpb.Entry {
 	return raftlog.EntriesFromWire(entries)
 }
 
+// truncateLog starts to remove the segments that a checkpoint has made needless, and waits for that only if the disk needs
+// their room. Each takes a sync or two, and the log that was kept for a peer may be hundreds of them.
 func (s *Store) truncateLog(checkpoint uint64) {
-	s.check(s.whenSpace(func() error { return s.log.Remove(s.spans.firstNeeded(checkpoint)) }))
+	removed := make(chan struct{})
+	s.removals.push(s.spans.firstNeeded(checkpoint), func() { close(removed) })
+	if !s.Shared.short() {
+		return
+	}
+	select {
+	case <-removed:
+	case <-s.ctx.Done():
+	}
+}
+
+func (s *Store) removeSegments(before []wal.Segment) {
+	s.check(s.whenSpace(func() error { return s.log.Remove(slices.Max(before)) }))
 }
 
 func (s *Store) writeLog(writes []replica.LogWrite) {

@@ -45,3 +45,9 @@ func (q *queue[W]) close() {
 	q.mu.Unlock()
 	q.filled.Signal()
 }
+
+func callAll(calls ...func()) {
+	for _, call := range calls {
+		call()
+	}
+}

@@ -66,12 +66,13 @@ type Store struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	usage   usage
-	spans   spans
-	end     logEnd
-	appends queue[replica.LogWrite]
-	saves   queue[replica.StateWrite]
-	writers sync.WaitGroup
+	usage           usage
+	spans           spans
+	end             logEnd
+	appends         queue[replica.LogWrite]
+	saves           queue[replica.StateWrite]
+	removals        queue[wal.Segment]
+	writers, savers sync.WaitGroup
 }
 
 // Open opens or creates a store.
@@ -108,7 +109,8 @@ func Open(config Config) (_ *Store, err error) {
 	s.measureTables()
 	s.Shared.join(s)
 	s.appends.start(&s.writers, s.writeLog, config.Finished)
-	s.saves.start(&s.writers, s.writeState, config.Finished)
+	s.saves.start(&s.savers, s.writeState, config.Finished)
+	s.removals.start(&s.writers, s.removeSegments, callAll)
 	return s, nil
 }
 
@@ -186,7 +188,10 @@ func (s *Store) Close() error {
 	s.Shared.leave(s)
 	s.cancel()
 	s.appends.close()
+	// The last checkpoint may leave segments to remove.
 	s.saves.close()
+	s.savers.Wait()
+	s.removals.close()
 	s.writers.Wait()
 	return errors.Join(s.writePostscript(), s.log.Close(), s.db.Close(), s.mark.close())
 }

@@ -32,12 +32,8 @@ type disk struct {
 func newDisk(t testing.TB) *disk {
 	d := &disk{t: t, identity: &wire.Identity{Replica: 1, Lineage: 7}, config: Config{
 		Dir: filepath.Join(t.TempDir(), "replica"), MarkFile: filepath.Join(t.TempDir(), "mark"), Logger: slog.New(slog.DiscardHandler),
-		Failed: func(err error) { panic(err) },
-		Finished: func(done ...func()) {
-			for _, call := range done {
-				call()
-			}
-		},
+		Failed:   func(err error) { panic(err) },
+		Finished: callAll,
 	}}
 	d.config.Shared = NewShared(t.TempDir(), 64<<20, d.config.Logger)
 	t.Cleanup(d.config.Shared.Stop)
@@ -86,7 +82,7 @@ func (d *disk) append(term, first, last uint64) {
 	d.write(replica.LogWrite{Entries: entries})
 }
 
-// save sets keys to their own names and, unless the index is zero, ends with a checkpoint.
+// save sets keys to their own names and, unless the index is zero, ends with a checkpoint. It also waits for the log to be cut.
 func (d *disk) save(write replica.StateWrite, index uint64, keys ...string) {
 	for _, key := range keys {
 		write.Changes = append(write.Changes, replica.Change{Key: key, Value: []byte(key)})
@@ -95,7 +91,7 @@ func (d *disk) save(write replica.StateWrite, index uint64, keys ...string) {
 		write.Checkpoint = &wire.Checkpoint{Index: index, Term: 1, Membership: &wire.Membership{Index: 1}}
 	}
 	done := make(chan struct{})
-	d.Save(write, func() { close(done) })
+	d.Save(write, func() { d.removals.push(0, func() { close(done) }) })
 	<-done
 }
 

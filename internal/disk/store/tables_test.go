@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/durable"
+	"example.com/kestrel/internal/wire"
 )
 
 func TestCheckpointsWaitForCompactions(t *testing.T) {
@@ -101,4 +103,28 @@ func TestASmallNodeDoesNotRewriteItsStateForEveryFewCheckpoints(t *testing.T) {
 	rewritten := int(d.db.Metrics().Total().TableBytesCompacted) / len(value)
 	t.Logf("compactions wrote %d values", rewritten)
 	require.Less(t, rewritten, 3*records)
+}
+
+func TestACheckpointDoesNotWaitForItsLogToBeRemoved(t *testing.T) {
+	d := newDisk(t)
+	d.append(1, 1, 1)
+	d.reopen()
+	d.append(1, 2, 2)
+	slowSync := make(chan struct{})
+	durable.Observer.Store(new(func(path string) {
+		if path == d.config.Dir {
+			<-slowSync
+		}
+	}))
+	defer durable.Observer.Store(nil)
+	saved := make(chan struct{})
+	d.Save(replica.StateWrite{Live: true, Checkpoint: &wire.Checkpoint{Index: 1, Term: 1, Membership: &wire.Membership{Index: 1}}}, func() { close(saved) })
+	select {
+	case <-saved:
+	case <-time.After(time.Minute):
+		t.Error("the checkpoint waits")
+	}
+	close(slowSync)
+	d.close()
+	require.Len(t, d.segments(), 1)
 }
