@@ -6077,7 +6077,9 @@ type SavedCell struct {
 	// The era of terms that the fences have been raised for.
 	Era uint64 `protobuf:"varint,290,opt,name=era,proto3" json:"era,omitempty"`
 	// Those of off_duty that went off it by their retirement, since format 7.
-	Retiring      []string `protobuf:"bytes,171,rep,name=retiring,proto3" json:"retiring,omitempty"`
+	Retiring []string `protobuf:"bytes,171,rep,name=retiring,proto3" json:"retiring,omitempty"`
+	// The sessions that have ended since format 7 and whose records are yet to be passed on, by attachment. Their controllers have only a name and a site.
+	EndedOwners   []*Claim `protobuf:"bytes,300,rep,name=ended_owners,json=endedOwners,proto3" json:"ended_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6255,6 +6257,13 @@ func (x *SavedCell) GetEra() uint64 {
 func (x *SavedCell) GetRetiring() []string {
 	if x != nil {
 		return x.Retiring
+	}
+	return nil
+}
+
+func (x *SavedCell) GetEndedOwners() []*Claim {
+	if x != nil {
+		return x.EndedOwners
 	}
 	return nil
 }
@@ -7592,7 +7601,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tcancelled\x18\x96\x01 \x03(\x06R\tcancelled\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc9\x05\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x82\x06\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -7617,7 +7626,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\rformer_voters\x18\x8d\x01 \x03(\tR\fformerVoters\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x12\x11\n" +
 	"\x03era\x18\xa2\x02 \x01(\x04R\x03era\x12\x1b\n" +
-	"\bretiring\x18\xab\x01 \x03(\tR\bretiring\"Z\n" +
+	"\bretiring\x18\xab\x01 \x03(\tR\bretiring\x127\n" +
+	"\fended_owners\x18\xac\x02 \x03(\v2\x13.kestrel.wire.ClaimR\vendedOwners\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
@@ -7831,17 +7841,18 @@ var file_wire_cell_proto_depIdxs = []int32{
 	17, // 89: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
 	17, // 90: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
 	65, // 91: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	56, // 92: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 93: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	61, // 94: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	60, // 95: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	56, // 96: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25, // 97: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	50, // 92: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
+	56, // 93: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 94: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	61, // 95: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	60, // 96: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	56, // 97: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25, // 98: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }

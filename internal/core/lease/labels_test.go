@@ -248,3 +248,21 @@ func TestAFeedFromTheFormerFormatIsToldAllLabelsOnce(t *testing.T) {
 	require.NotEmpty(t, *query.LabelsAfter, "there was only one page")
 	require.Equal(t, backedUp(c), fed.records)
 }
+
+func TestASnapshotNamesAnEndedOwnerAfterARestart(t *testing.T) {
+	c := newCell(t)
+	c.take(1, "h/1")
+	c.take(2, "h/2")
+	for _, session := range []uint64{2, 1} {
+		c.command(&wire.Command{Expire: c.expiry(session)})
+		c.restart()
+	}
+	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: "h/", ForFeed: true}}})
+	require.Len(t, answer.Records, 2)
+	require.Equal(t, "b@site", answer.Records[0].Owner)
+	require.Equal(t, "c@site", answer.Records[1].Owner)
+
+	c.command(&wire.Command{Deal: deal()})
+	c.restart()
+	require.Empty(t, c.saved.EndedOwners)
+}

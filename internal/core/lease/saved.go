@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"example.com/kestrel/internal/core/replica"
@@ -121,6 +120,7 @@ func (s *State) Save() {
 	}
 	s.receipts.unsaved = math.MaxUint64
 	s.saveHistory()
+	s.forgetNames()
 	s.saved.Index = s.index
 	s.table.Set(cellKey, wire.Encode(s.saved))
 }
@@ -280,11 +280,11 @@ func (s *State) claimant(owner *wire.Claim) *session {
 	if c := s.sessions[SessionID(owner.Session)]; c != nil && c.Attachment == owner.Attachment {
 		return c
 	}
-	sought := &session{id: SessionID(owner.Session), SavedSession: &wire.SavedSession{Attachment: owner.Attachment}}
-	if i, found := slices.BinarySearchFunc(s.ended, sought, compareAttachments); found {
-		return s.ended[i]
+	if c := s.findEnded(owner); c != nil {
+		return c
 	}
-	c := newSession(sought.id, sought.SavedSession)
+	c := newSession(SessionID(owner.Session), &wire.SavedSession{Attachment: owner.Attachment})
+	c.name = s.keptName(owner)
 	c.ended, c.episode = true, s.history.endOf(c)
 	s.addEnded(c)
 	return c

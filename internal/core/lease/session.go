@@ -265,6 +265,7 @@ func (s *State) end(c *session) {
 	s.attached = slices.Delete(s.attached, place, place+1)
 	if c.records.Len() > 0 {
 		s.addEnded(c)
+		s.keepName(c)
 	}
 	s.unsaved.session(c.id)
 	s.changed[c.topic] = struct{}{}
