@@ -21,6 +21,7 @@ All shared one disk with other tests.
 |---|---|---|
 | The first two fixes | 12 of 13 | The cell saved nothing for 22 s, while other cells' writes took 250 ms longer than usual. Not traced: a delay of 250 ms on each sync stalled it for at most 5.7 s, and 2.8 s with the third fix |
 | All three, and the pauses below | 4 of 6 | The machine's load was up to 300, and its host withheld up to a third of the time. In one a copy took 170 s. In the other the first 300 MB took over a minute. Bystanders' writes failed in both |
+| All three | 1 of 1 | |
 
 ## Failed attempts
 
