@@ -18,6 +18,14 @@
   - An owner whose grant was lost can believe for the rest of its permit, if the vouch comes within 11.4 s. Its writes are fenced.
 - **Tests:** the two cases, `TestAnEraEndsEveryEarlierLeaseAndWaitsForItsOwner`, `TestAnEraEndsTheLeasesOfAFrozenHome`, `TestACancelUndoesAnAcquireFromAnEarlierEra`.
 
+## A new bug
+
+An independent model-run test found that the fix strands the record of a client that renews and reads no events (`cases/media/vouch-strands-http-owners-record`, expected to fail).
+Only its events have the new fence, and nothing sets a deadline for giving that back. **It is not fixed,** for lack of time. We kept the first fix, since this loses no write and admits no second writer.
+
+The cell should save which records an era has given a new fence, and withdraw those that are not given back, as `reclaim` does after a narrowed certificate.
+The node must then learn of that from a touch, since such a client may never attach again.
+
 ## Tests that changed
 
 These changes are model-made, and want a second reader.
