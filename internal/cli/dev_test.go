@@ -52,12 +52,14 @@ func (s devSite) serves(path string) bool {
 	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 }
 
+// gone also asks the data folder, to which a node still writes after it has closed its port.
 func (s devSite) gone() bool {
-	conn, err := net.Dial("tcp", s.Addr)
-	if err == nil {
+	if conn, err := net.Dial("tcp", s.Addr); err == nil {
 		conn.Close()
+		return false
 	}
-	return err != nil
+	lock, err := datadir.Lock(s.DataDir)
+	return err == nil && lock.Close() == nil
 }
 
 func TestDevStopsAndRestartsItsCluster(t *testing.T) {
