@@ -75,3 +75,9 @@ func (d *Detector) Overdue(waited, limit time.Duration) bool {
 
 // Stalled reports whether the replica's own disk is overdue.
 func (d *Detector) Stalled() bool { return d.Overdue(d.writes.Age(), StallAfter) }
+
+// SyncingSince reports whether a write of some time, or an earlier one, is unfinished.
+func (d *Detector) SyncingSince(at time.Duration) bool {
+	age := d.writes.Age()
+	return age > 0 && d.now-age <= at
+}
