@@ -59,6 +59,12 @@ func (r *Replica) VotersHeard(yield func(site string, ago time.Duration) bool) {
 	r.detector.VotersHeard(yield)
 }
 
+// HasVote is false for another site whose replica has lost its vote with its disk's proof.
+func (r *Replica) HasVote(site string) bool {
+	p := r.peer(site)
+	return p == nil || r.membership.Votes(p.Heartbeat.Replica)
+}
+
 // LeaderStarved reports whether the last leader that this replica followed said that it was short of processor time.
 func (r *Replica) LeaderStarved() bool { return r.detector.LeaderStarved() }
 

@@ -180,3 +180,10 @@ func TestAnOwnerThatLosesItsLeaderAndSponsorsAtOnceKeepsItsRecord(t *testing.T) 
 		})
 	}
 }
+
+// In each, the leader hears three voters of five, but one of them has lost its vote.
+func TestASplitThatLeavesNoMajorityEvictsNobody(t *testing.T) {
+	for _, seed := range []uint64{1075, 3941} {
+		require.NoError(t, Run(seed, nil).Err, "seed %d", seed)
+	}
+}
