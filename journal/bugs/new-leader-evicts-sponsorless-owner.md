@@ -16,3 +16,4 @@
 - **Cost:** up to 25 small messages and four dials for each such touch. An owner that is cut off just after its node has sent them is replaced up to 4 s later, as if the trial had been saved.
 - **A failed attempt:** to delete the first fix as well. Five seeds of 5,000 then failed. In two, a cell that had had no majority acted on withdrawals at the moment of the heal.
 - **Tests:** `TestAnOwnerThatLosesItsLeaderAndSponsorsAtOnceKeepsItsRecord` and `TestContestsKeepASessionNoLongerThanItsPermit`.
+- Two seeds of 5,000 were left, with [another cause](voteless-voter-makes-a-majority.md). With that fixed, all passed. A leader that hears no contest, through one-way cuts, can still propose an expiry that is saved after the heal: we saw it in one seed of the failed attempt.
