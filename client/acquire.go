@@ -252,7 +252,6 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 				l.dropped = make(chan struct{})
 			}
 			over = l.dropped
-		case w.patient && s.heirCheck.keepsOut(key):
 		default:
 			defer s.unlock()
 			return nil, w.send(key), nil

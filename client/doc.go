@@ -20,7 +20,7 @@
 // Waiters are served in order, but those at a drained site let others go first. Each waiting call
 // has its own place, and a session's first grant serves all its calls. A [Session.Request] queues
 // before the waiters of other pools. A handoff comes before it, and one to another pool ends it
-// with [ErrHeld]. When an owner is cut off, a waiter that its grant would not reach goes to the back.
+// with [ErrHeld].
 //
 // After a failed acquire the caller is not the owner and will not become it: the library cancels
 // the request, however late that arrives. If it had been granted, the record gets back its pool,

@@ -95,7 +95,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.forRenewals()).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err
 	}
-	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token, BriefRepeats: true, ChecksApart: true, StepsAside: true}, codec); err != nil {
+	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token, BriefRepeats: true, ChecksApart: true}, codec); err != nil {
 		return nil, err
 	}
 	if l.operate, err = data.Operate(l.life, codec); err != nil {
@@ -219,7 +219,7 @@ func follow[Message any](s *Session, l *link, receive func() (*Message, error), 
 
 func (s *Session) readEvents(l *link) {
 	follow(s, l, l.events.Recv, func(response *kestrelv1.EventsResponse) {
-		s.checkPath(l, response)
+		s.checkPath(l, int(response.GetCheckBytes()))
 		if l.life.Err() == nil && !s.applyEvents(response) {
 			l.stop()
 		}

@@ -151,28 +151,3 @@ func TestAStandbyThatFailsItsCheckSaysSoAndGoesOnWriting(t *testing.T) {
 		})
 	}
 }
-
-func TestAWaiterThatFailsItsCheckLeavesTheQueueForOneFailover(t *testing.T) {
-	for _, holed := range []bool{false, true} {
-		playMetered(t, holed, func(s *scene, _ *atomic.Int32) {
-			outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
-			acquire := s.a.next()
-			acquire.queue(at(1, 10, 0))
-			s.a.events <- &kestrelv1.EventsResponse{Cursor: at(1, 10, 1), CheckBytes: new(uint32(2 << 10)), ChecksWaiter: true}
-			time.Sleep(2 * time.Second)
-			if holed {
-				s.holds(len(s.a.operations) == 1, "it is still in the queue")
-				s.cancelOf(acquire).succeed()
-			}
-			time.Sleep(10 * time.Second)
-			s.holds(len(s.a.operations) == 0, "it has asked again during the failover")
-			s.a.locked(func() { s.holds(!s.a.stalled, "it calls itself cut off") })
-			if time.Sleep(3 * time.Second); holed {
-				acquire = s.a.next()
-				acquire.queue(at(1, 10, 1))
-			}
-			s.a.push(at(1, 10, 2), acquire.grantEvent(8))
-			s.is(<-outcome, nil)
-		})
-	}
-}

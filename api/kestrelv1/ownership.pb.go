@@ -1184,9 +1184,7 @@ type EventsRequest struct {
 	// client hears of an acquire. Without this a home's move sends its owners all their values again.
 	BriefRepeats bool `protobuf:"varint,2,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
 	// The client heeds `check_bytes`.
-	ChecksApart bool `protobuf:"varint,130,opt,name=checks_apart,json=checksApart,proto3" json:"checks_apart,omitempty"`
-	// It also heeds `checks_waiter`.
-	StepsAside    bool `protobuf:"varint,131,opt,name=steps_aside,json=stepsAside,proto3" json:"steps_aside,omitempty"`
+	ChecksApart   bool `protobuf:"varint,130,opt,name=checks_apart,json=checksApart,proto3" json:"checks_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,13 +1240,6 @@ func (x *EventsRequest) GetChecksApart() bool {
 	return false
 }
 
-func (x *EventsRequest) GetStepsAside() bool {
-	if x != nil {
-		return x.StepsAside
-	}
-	return false
-}
-
 // EventsResponse is the next events from one cell. Apply them in order, then move the cursor.
 type EventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1259,10 +1250,8 @@ type EventsResponse struct {
 	After *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// Means nothing. A page is filled with it to find out whether a grant would reach the client.
 	Padding []byte `protobuf:"bytes,20,opt,name=padding,proto3,oneof" json:"padding,omitempty"`
-	// In place of padding: send an `echo` of this size over a new connection.
-	CheckBytes *uint32 `protobuf:"varint,130,opt,name=check_bytes,json=checkBytes,proto3,oneof" json:"check_bytes,omitempty"`
-	// The check is for a record that the session waits for. While the echo is overdue, cancel the acquires that wait in this cell.
-	ChecksWaiter  bool `protobuf:"varint,131,opt,name=checks_waiter,json=checksWaiter,proto3" json:"checks_waiter,omitempty"`
+	// In place of padding, for a standby: send an `echo` of this size over a new connection.
+	CheckBytes    *uint32 `protobuf:"varint,130,opt,name=check_bytes,json=checkBytes,proto3,oneof" json:"check_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,13 +1319,6 @@ func (x *EventsResponse) GetCheckBytes() uint32 {
 		return *x.CheckBytes
 	}
 	return 0
-}
-
-func (x *EventsResponse) GetChecksWaiter() bool {
-	if x != nil {
-		return x.ChecksWaiter
-	}
-	return false
 }
 
 type SessionEvent struct {
@@ -4643,21 +4625,18 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
 	"\abarrier\x18\x04 \x01(\x04R\abarrier\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x12\n" +
-	"\x04sent\x18\x06 \x01(\x04R\x04sent\"\x94\x01\n" +
+	"\x04sent\x18\x06 \x01(\x04R\x04sent\"r\n" +
 	"\rEventsRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12#\n" +
 	"\rbrief_repeats\x18\x02 \x01(\bR\fbriefRepeats\x12\"\n" +
-	"\fchecks_apart\x18\x82\x01 \x01(\bR\vchecksApart\x12 \n" +
-	"\vsteps_aside\x18\x83\x01 \x01(\bR\n" +
-	"stepsAside\"\x9b\x02\n" +
+	"\fchecks_apart\x18\x82\x01 \x01(\bR\vchecksApart\"\xf5\x01\n" +
 	"\x0eEventsResponse\x12*\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x120\n" +
 	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x1d\n" +
 	"\apadding\x18\x14 \x01(\fH\x01R\apadding\x88\x01\x01\x12%\n" +
 	"\vcheck_bytes\x18\x82\x01 \x01(\rH\x02R\n" +
-	"checkBytes\x88\x01\x01\x12$\n" +
-	"\rchecks_waiter\x18\x83\x01 \x01(\bR\fchecksWaiterB\b\n" +
+	"checkBytes\x88\x01\x01B\b\n" +
 	"\x06_afterB\n" +
 	"\n" +
 	"\b_paddingB\x0e\n" +

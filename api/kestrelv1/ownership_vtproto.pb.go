@@ -881,18 +881,6 @@ func (m *EventsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StepsAside {
-		i--
-		if m.StepsAside {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x98
-	}
 	if m.ChecksApart {
 		i--
 		if m.ChecksApart {
@@ -954,18 +942,6 @@ func (m *EventsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ChecksWaiter {
-		i--
-		if m.ChecksWaiter {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x98
 	}
 	if m.CheckBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CheckBytes))
@@ -4271,9 +4247,6 @@ func (m *EventsRequest) SizeVT() (n int) {
 	if m.ChecksApart {
 		n += 3
 	}
-	if m.StepsAside {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4303,9 +4276,6 @@ func (m *EventsResponse) SizeVT() (n int) {
 	}
 	if m.CheckBytes != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CheckBytes))
-	}
-	if m.ChecksWaiter {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7754,26 +7724,6 @@ func (m *EventsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksApart = bool(v != 0)
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StepsAside", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StepsAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7969,26 +7919,6 @@ func (m *EventsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CheckBytes = &v
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChecksWaiter", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ChecksWaiter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17415,26 +17345,6 @@ func (m *EventsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChecksApart = bool(v != 0)
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StepsAside", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StepsAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17627,26 +17537,6 @@ func (m *EventsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CheckBytes = &v
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChecksWaiter", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ChecksWaiter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,7 @@
   - For the way from the node, a Go standby is told only the page's size, and sends an echo over a new connection. While that is missing it says `narrow`, and inherits last. So the sole standby of the failed attempt still inherits.
   - Narrow standbys now come after those that are only beside the owner.
 - **Cost:** a handshake for each standby that is checked, and a touch if its echo takes over 200 ms.
-- **Left:** a standby of Python's HTTP client or of an older library still gets the padded page, and is ended. [Waiters](checked-waiter-loses-own-leases.md) came later.
+- **Left:** a waiter cannot be passed over, so it still gets the padded page and is ended (`cases/failover/checked-waiter-loses-own-leases`). So is a standby of Python's HTTP client or of an older library.
 - **Found with it:** a voter ignored all notices for a TTL after it had been out of touch, as in a new cell, and so missed the one warning that starts the checks.
   That an owner calls itself blocked is no silence, and is now always heard. `TestAWaiterIsCheckedIfANewCellsOwnerIsCutOffAtOnce` was an expected failure.
 - **Tests:** the two cases, and `TestAStandbyThatFailsItsCheckSaysSoAndGoesOnWriting` in `client`.

@@ -8,7 +8,7 @@ import (
 
 // On a path that drops large packets an heir renews, and never hears of its grant. That takes seconds to show, too
 // many for heirs to find out one after another. So once an owner is cut off, the streams of all who could follow it
-// get a page as large as its grants. Waiters whom that does not reach leave the queue, or else count as cut off too.
+// get a page as large as its grants. Waiters whom that does not reach count as cut off too, and at the same time.
 // For a standby it is enough to inherit last.
 
 const (

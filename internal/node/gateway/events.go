@@ -71,9 +71,6 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 			return err
 		}
 		if next != nil {
-			if request.ChecksApart && request.StepsAside {
-				checkWaiterApart(next)
-			}
 			err = stream.Send(next)
 		} else {
 			select {
@@ -85,15 +82,6 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 		if err != nil {
 			return err
 		}
-	}
-}
-
-// checkWaiterApart has a page name only the size of any padding that it still has.
-func checkWaiterApart(page *kestrelv1.EventsResponse) {
-	if len(page.Padding) > 0 {
-		page.CheckBytes = new(uint32(len(page.Padding)))
-		page.ChecksWaiter = true
-		page.Padding = nil
 	}
 }
 
