@@ -270,7 +270,7 @@ def check(path, outsiders=False):
             breach("Released followed by Recalled or Lost" if wrong and wrong[0][0] == "released" else "events out of order", lease, kinds)
     resumed = {(row["c"], row["k"], row["f"]): row["e"] for row in by["event"] if row["kind"] == "resumed"}
     # A controller that had to open at another site's node is listed there, and answers to its own site's name too.
-    names = {(row["name"], row["origin"]) for row in by["open"]}
+    names = {(row["name"], row.get("origin")) for row in by["open"]}
     for row in by["handoff"]:
         following = successor.get((row["k"], row["f"]))
         astray = following and following["o"] != row["to"] and (following["o"], row["to"]) not in names

@@ -28,7 +28,7 @@ The node must then learn of that from a touch, since such a client may never att
 
 ## Tests that changed
 
-These changes are model-made, and want a second reader.
+These changes are model-made. A second model read them, and found that two tests which wrote under the old fence no longer noticed a cell that served too soon. They now count any answer.
 
 | Test | Change |
 |---|---|

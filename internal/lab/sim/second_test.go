@@ -122,7 +122,7 @@ func TestAnOperatorsWordRevivesABareMajority(t *testing.T) {
 			s.runFor(2 * time.Second)
 			s.powerCut(s.at(rebooted...)...)
 			for _, site := range rebooted {
-				require.False(t, s.writesWithin(20*time.Second, owner, h), "%s: served before anyone vouched for %s", name, site)
+				require.False(t, s.answersWithin(20*time.Second, owner, h), "%s: served before anyone vouched for %s", name, site)
 				s.vouch(site)
 			}
 			deadline := s.now + 5*time.Second
@@ -146,7 +146,7 @@ func TestNobodyCanVouchForAnEmptyDisk(t *testing.T) {
 		emptied.start()
 		s.runFor(2 * time.Second)
 		s.vouch("C1")
-		require.False(t, s.writesWithin(20*time.Second, owner, h))
+		require.False(t, s.answersWithin(20*time.Second, owner, h))
 	})
 }
 
@@ -362,5 +362,15 @@ func TestADeafCandidateHoldsNobodyBack(t *testing.T) {
 		s.awaitMoment(3*time.Second, "its term", func() bool { return candidate.members[0].core.Term() > term })
 		s.network.cut(s.sites, []*site{candidate})
 		s.await(5*time.Second, "a leader", func() bool { return s.cell.leader() != nil })
+	})
+}
+
+func (s scene) answersWithin(limit time.Duration, owner *controller, h *holding) bool {
+	op := owner.write(false, h)
+	return s.runUntil(limit, func() bool {
+		if op.finished && op.result == nil {
+			op = owner.write(false, h)
+		}
+		return op.result != nil && (op.result.Code == wire.Code_OK || op.result.Code == wire.Code_FENCED || op.result.Detail == "fenced")
 	})
 }
