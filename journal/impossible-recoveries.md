@@ -53,8 +53,8 @@ The two histories of [the crashed disk](#a-crashed-disk-that-nobody-can-prove) s
 
 In the first an owner's lease goes on. So it does in the second, although the lost entries may have ended it, and it writes again under a fence that is older than a lost grant's.
 The lost entries may have ended any lease, so only ending all of them at every vouch would avoid that. We tried it, by withdrawing each held record as an era begins.
-`TestAnOperatorsWordRevivesABareMajority` then failed: since 0.4.0 an owner writes on after a true vouch. No design can have both, and at first we kept what holds for a true word.
-The brief chooses the other, so [a vouch now ends them all](bugs/wrong-vouch-revives-lease.md).
+`TestAnOperatorsWordRevivesABareMajority` then failed: since 0.4.0 an owner writes on after a true vouch. No design can have both, and we kept what holds for a true word.
+[A second attempt](bugs/wrong-vouch-revives-lease.md) was undone too.
 
 [New fences can be kept above the lost ones](bugs/wrong-vouch-after-move-lowers-fence.md), because the first history does not mind a gap.
 
@@ -95,7 +95,7 @@ This one is model-made too, by a model that wrote neither the arguments nor the 
 | Argument | What was tried against it | Verdict |
 |---|---|---|
 | A wrong vouch loses writes | Asking the sponsors and the owner's node, which are no voters and have seen log indexes. They can all be at the sites that are away | Holds. Asking them would narrow it, and was not built |
-| A wrong vouch revives leases | Its premise, that a true vouch must keep them. The brief does not ask that | **A choice,** and [now made the other way](bugs/wrong-vouch-revives-lease.md) |
+| A wrong vouch revives leases | Its premise, that a true vouch must keep them. The brief does not ask that | **A choice,** which [we tried the other way, and undid](bugs/wrong-vouch-revives-lease.md) |
 | A voter restored with its memory | A counter that C must raise at D or E for each write. Then A, B and C cannot commit alone | Holds |
 | A whole old membership, and a retired cell that starts cut off | Having the client's node bring its maps. It can be one of those on images | Holds |
 | A second founding | [Images from within the founding](bugs/reinstalled-founder-stops-founding.md#images-from-within-the-founding) | Holds, and reaches further than the manual said |

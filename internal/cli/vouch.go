@@ -14,9 +14,8 @@ func vouchCommand() *cobra.Command {
 		Use:   "vouch SITE...",
 		Short: "Say that rebooted sites have the disks that they last wrote, so that a bare majority may restart",
 		Long: `A replica that has rebooted cannot tell its disk from an old copy, so a group with too few other voters
-waits. Vouch for a site only if its disk was not replaced, restored or rolled back. Then no write is lost.
-If it was, saved writes can be. Either way a cell that restarts so ends its leases, and raises new fences
-far above the old ones.
+waits. Vouch for a site only if its disk was not replaced, restored or rolled back. Then nothing is lost.
+If it was, saved writes can be lost. New fences are raised far above the old ones either way.
 
 A disk that is known to be old is refused. One whose log ends in a broken record, or that has come from
 another machine, needs --force.`,

@@ -6,6 +6,6 @@
 - **Fix:** terms are grouped into eras of 2^32. A vouch counts only once its replica has pledged to an election in a new era, and a cell raises its fences by 2^26 for each era as it applies that era's first command. A command by the winner would not do: it might die first, and its successor would know of no vouch.
 - **The step** allows for 67 million lost grants. A recovery without a survivor leaps 2^35, which stays above 511 such steps.
 - **Cost:** fences jump after every vouch, a true one too. They do so from format 7 on.
-- **Still open:** the write is lost, which [no design avoids](../impossible-recoveries.md#a-wrong-vouch). Leases that only the lost entries had ended [have their own fix](wrong-vouch-revives-lease.md).
+- **Still open:** the write is lost, which [no design avoids](../impossible-recoveries.md#a-wrong-vouch). Leases that only the lost entries had ended [are valid again](wrong-vouch-revives-lease.md).
 - **Later:** the step was too small if the lost entries held another leap. [That has its own fix](wrong-vouch-after-move-lowers-fence.md).
 - **Tests:** `cases/media/wrong-vouch-repeats-fence`, `TestEachEraRaisesTheFencesOnce`, `TestAVouchCountsOnlyInANewEraAndNeedsForceAgainstASuspicion`.

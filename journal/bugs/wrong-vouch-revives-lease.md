@@ -1,6 +1,7 @@
 # A wrong vouch let a replaced owner write again
 
 - **Found by** the developers, as what was left of [an earlier bug](vouch-accepts-recent-image.md) (`cases/media/wrong-vouch-revives-lease`).
+- **Status:** open. The fix below, commit f4ccc817, [was undone](#why-it-was-undone).
 - **Showed:** fence 2 was granted, and a wrong vouch lost that entry. A write under fence 1 was then saved, and its owner kept the record.
 - **Cause:** an era raised only new fences. The lost entries may have ended any lease.
 - **Fix:** before an era's first command, every held record gets a fence that nobody has been given, also in a frozen or arriving home. It stays with its session, which may still believe. The session is told that its lease is revoked,
@@ -20,8 +21,8 @@
 
 ## A new bug
 
-An independent model-run test found that the fix strands the record of a client that renews and reads no events (`cases/media/vouch-strands-http-owners-record`, expected to fail).
-Only its events have the new fence, and nothing sets a deadline for giving that back. **It is not fixed,** for lack of time. We kept the first fix, since this loses no write and admits no second writer.
+An independent model-run test found that the fix strands the record of a client that renews and reads no events (`cases/media/vouch-strands-http-owners-record`).
+Only its events have the new fence, and nothing sets a deadline for giving that back.
 
 The cell should save which records an era has given a new fence, and withdraw those that are not given back, as `reclaim` does after a narrowed certificate.
 The node must then learn of that from a touch, since such a client may never attach again.
@@ -35,3 +36,9 @@ These changes are model-made. A second model read them, and found that two tests
 | `TestAnOperatorsWordRevivesABareMajority` | It demanded a write under the old fence, which is the bug. In the same 5 s the owner must now get a new lease and write, and the old fence must fail |
 | The simulator's model | A write under a fence from an earlier era breaks a rule. Its owner may believe until it hears, but only while the record is still its own. `TestNobodyCanVouchForADiskThatPeersKnowToBeOld` needs that, since it vouches within a permit |
 | `TestEachEraRaisesTheFencesOnce` | It releases its first record, which would now take one of the fences that it counts |
+
+## Why it was undone
+
+The drill `burst-reboot` failed with 5,335 false failovers, in its first run on a calm machine after the fix. Since before 0.6.0 it demands that a true vouch evict no healthy owner, as the manual says.
+The fix also stranded the records of plain HTTP owners, and could make `finish-upgrade` end leases. All three follow a true word, while the old bug needs a false one and a restored disk.
+We did not change the drill. The fix's own tests and `vouch-strands-records` went with it, and the simulator's model is as it was.

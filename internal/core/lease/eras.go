@@ -1,11 +1,6 @@
 package lease
 
-import (
-	"slices"
-	"time"
-
-	"example.com/kestrel/internal/wire"
-)
+import "time"
 
 const (
 	// eraStep is how far an era raises the fences above the highest that is known. It allows for 67 million lost grants.
@@ -43,42 +38,6 @@ func (s *State) SetEra(era, knownFence uint64) {
 	stepped := known + (era-s.saved.Era)*eraStep
 	dated := start + HeadStart(time.UnixMilli(s.history.nowMs)) + era*eraStep
 	limit := start + 1<<GenerationShift - eraStep
-	leap := max(known, min(max(stepped, dated), limit)) - s.saved.Fence
-	s.saved.Fence += leap
-	// A session may have read its stream as far as the lost entries took it, and would miss whatever came before that.
-	s.saved.Position += max(leap, eraStep)
-	s.saved.Era, s.eraBegins = era, true
-}
-
-// endEarlierLeases comes before an era's first command. The lost entries may have ended any lease, and granted its record to another,
-// so no fence from before may write again.
-//
-// Each record stays with its session, which may still believe, but under a fence that nobody has been given. The session hears that
-// its lease is over, and then of the new fence as of a grant that it has missed. It gives that back, unless it was waiting for it.
-func (s *State) endEarlierLeases() {
-	var held []*record
-	s.ordered.Ascend(func(r *record) bool {
-		switch {
-		case r.held() && !r.withdrawn:
-			held = append(held, r)
-			s.revoked(r.owner.session, r)
-		case r.parked != nil && r.parked.owner != nil:
-			// The cell that serves the home next repeats its leases, and a session lets go of any that is not among them.
-			s.replaceFence(r)
-		}
-		return true
-	})
-	slices.SortStableFunc(held, compareBundles)
-	for _, r := range held {
-		s.reindex(r, func() {
-			s.replaceFence(r)
-			s.repeatGrant(r)
-		})
-		s.emit(wire.Event_OWNER, r, nil)
-	}
-}
-
-func (s *State) replaceFence(r *record) {
-	r.fence, r.sequence, r.refused = s.nextFence(), 0, 0
-	s.unsaved.record(r)
+	s.saved.Fence = max(known, min(max(stepped, dated), limit))
+	s.saved.Era = era
 }

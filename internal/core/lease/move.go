@@ -129,7 +129,8 @@ func (s *State) serve(h *home) {
 	}
 	records := s.recordsOf(h, maxRecords)
 	if len(h.bundles) > 0 && s.has(bundleLots) {
-		slices.SortStableFunc(records, compareBundles)
+		// A stream has a bundle's grants next to each other.
+		slices.SortStableFunc(records, func(a, b *record) int { return strings.Compare(a.bundle, b.bundle) })
 	}
 	for _, r := range records {
 		s.reindex(r, func() {
@@ -141,7 +142,7 @@ func (s *State) serve(h *home) {
 				}
 			}
 			if r.orphan = r.owner.session == nil && r.pool != "" && !r.gathering; r.owner.session != nil {
-				s.repeatGrant(r)
+				r.position, r.quiet, r.repeated = s.nextPosition(r.owner.session, true), false, true
 				if r.inherited && s.has(sessionsFollowHomes) && r.owner.Capacity < math.MaxUint32 {
 					r.owner.Capacity++
 				}
@@ -160,14 +161,6 @@ func (s *State) serve(h *home) {
 	}
 	h.Phase, h.Target, h.TargetVoters, h.Installed, h.Horizon = wire.HomeState_SERVING, 0, nil, "", s.index
 	h.Restoring = false
-}
-
-// compareBundles sorts records for a stream, which has a bundle's grants next to each other.
-func compareBundles(a, b *record) int { return strings.Compare(a.bundle, b.bundle) }
-
-// repeatGrant puts a record that is being reindexed at the end of its owner's stream.
-func (s *State) repeatGrant(r *record) {
-	r.position, r.quiet, r.repeated = s.nextPosition(r.owner.session, true), false, true
 }
 
 func (s *State) purge(h *home, most int) {

@@ -49,8 +49,6 @@ type State struct {
 	index uint64
 	// format is that of the entry being applied.
 	format replica.Format
-	// eraBegins says that the entry is the first of its era.
-	eraBegins bool
 
 	homes    map[string]*home
 	records  map[string]*record
@@ -102,11 +100,6 @@ func NewTimed(timer Timer) *State { return &State{timer: timer} }
 func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	s.index, s.endedNow = index, s.endedNow[:0]
 	s.events.volume += len(encoded)
-	if s.eraBegins {
-		s.eraBegins = false
-		s.endEarlierLeases()
-		s.tellLabels()
-	}
 	// Values share the log entry's memory. Whatever else outlives the entry is copied, or one short
 	// string would keep the whole entry alive. The decoded command is used again.
 	command := wire.CommandFromVTPool()

@@ -23,8 +23,6 @@ import (
 type ledger struct {
 	w    *world
 	cell int
-	// era is that of the last command.
-	era uint64
 	// pages holds a page for each index, from the founding checkpoint at index 1 on.
 	pages []page
 	// holders is the set of sites that have ever synced each entry.
@@ -170,11 +168,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 			l.applyEdit(entry.GetIndex(), proposal.Command)
 		} else {
 			l.state.SetWallTime(proposal.AtMs)
-			if era := replica.EraOf(proposal.Term); era > l.era {
-				l.era = era
-				w.model.beginEra(l.cell)
-			}
-			l.state.SetEra(l.era, proposal.KnownFence)
+			l.state.SetEra(replica.EraOf(proposal.Term), proposal.KnownFence)
 			w.model.apply(l, entry.GetIndex(), proposal.Command)
 		}
 	}

@@ -76,8 +76,6 @@ type modelRecord struct {
 	bundle string
 	// seized lists the fences of leases that were ended over their holders' heads.
 	seized []uint64
-	// outdated lists the holder's fences that a new era has ended. It may believe in them until it hears, so the record must stay its own.
-	outdated []uint64
 	// expired has, by fence, when each lease expired that no caller has learnt to have ended.
 	expired map[uint64]time.Duration
 	history []datedFact
@@ -109,16 +107,6 @@ func (w *world) newModel() model {
 		m.servedBy[home] = i % cellCount
 	}
 	return m
-}
-
-// beginEra ends the fences of a cell's leases.
-func (m *model) beginEra(cell int) {
-	for _, key := range keys {
-		servedBy, served := m.servedBy[homeOf(key)]
-		if r := m.records[key]; r.owned && served && servedBy == cell {
-			r.outdated = append(r.outdated, r.fence)
-		}
-	}
 }
 
 // apply judges a command at the moment when the first replica applies it.
@@ -276,7 +264,7 @@ func (m *model) checkOutcome(op *operation) {
 func (m *model) write(op *operation, mutation *wire.Mutation, version uint64) {
 	r := m.records[mutation.Key]
 	switch {
-	case !r.owned || mutation.Fence != r.fence || slices.Contains(r.outdated, mutation.Fence) || op.body.Identity != identity:
+	case !r.owned || mutation.Fence != r.fence || op.body.Identity != identity:
 		m.w.fail(oldFenceFails, "%v applied to %+v", op.body, r.fact)
 	case mutation.Sequence != 0 && mutation.Sequence <= r.sequence:
 		m.w.fail(writesInOrder, "%v applied after sequence %d", op.body, r.sequence)
@@ -299,9 +287,6 @@ func (m *model) grant(key string, fence, session uint64) {
 		m.w.fail(fencesRise, "%s was granted under fence %d after fence %d", key, fence, r.highest)
 	}
 	m.w.counts.Grants++
-	if !r.owned || session != r.holder {
-		r.outdated = nil
-	}
 	r.fence, r.highest, r.holder, r.owned, r.sequence = fence, fence, session, true, 0
 }
 
@@ -401,7 +386,7 @@ func (m *model) checkBeliefs(c *controller) {
 	}
 	for _, h := range c.holdings {
 		r := m.records[h.key]
-		live := r.owned && r.holder == c.session && (r.fence == h.fence || slices.Contains(r.outdated, h.fence))
+		live := r.owned && r.fence == h.fence && r.holder == c.session
 		expiredAt, unseen := r.expired[h.fence]
 		if !live && c.believes(h) && !slices.Contains(r.seized, h.fence) && (!unseen || m.w.now-expiredAt > limits.MostEmbargo) {
 			m.w.fail(oneBeliever, "%v believes in %s under fence %d; it is %+v", c, h.key, h.fence, r.fact)

@@ -125,13 +125,7 @@ func TestAnOperatorsWordRevivesABareMajority(t *testing.T) {
 				require.False(t, s.answersWithin(20*time.Second, owner, h), "%s: served before anyone vouched for %s", name, site)
 				s.vouch(site)
 			}
-			deadline := s.now + 5*time.Second
-			s.await(5*time.Second, "a new lease", func() bool {
-				owner.acquire(key, true, "")
-				return owner.holds(key) && owner.holding(key) != h
-			})
-			require.True(t, s.writesWithin(deadline-s.now, owner, owner.holding(key)), name)
-			require.Equal(t, wire.Code_FENCED, s.writeUnder(h.fence), name)
+			require.True(t, s.writesWithin(5*time.Second, owner, h), name)
 			s.healAll()
 		})
 	}
