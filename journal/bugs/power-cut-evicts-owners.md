@@ -29,7 +29,7 @@ Other work filled the machine's other cores, by varying amounts. Every run is li
 | And the budget of patience, beside other tests on the same cores | 3,753 |
 | All of the table | 5; 1,249; 1,252 |
 
-**The drill still fails.** Each of the last two runs lost one controller's records, 3.4 and 6.5 s after the cell had a leader, going by the first expiries that were proposed. Those runs were not traced.
+**The drill still failed.** Each of the last two runs lost one controller's records, 3.4 and 6.5 s after the cell had a leader, going by the first expiries that were proposed. Those runs were not traced.
 In the traced one, samples of a voter that had not been reached for 8 s fell to 498, from 2,734 and 9,834 in two earlier runs.
 
 The earlier traces point to what is left. A client that is in doubt tries other nodes. At each, its first touches ask for no time or for a trial, and a useful permit takes three commits in a row. A starved cell needs seconds for each, and can end the session first.
@@ -44,3 +44,11 @@ The earlier traces point to what is left. A client that is in doubt tries other 
 | [Spared sessions asked for no time](spared-session-asks-for-nothing.md) | See that page | |
 
 **Cost:** a dead owner of a starved cell that has been away is replaced 10 s after its return, and not 4.
+
+| Build | Other cores | False failovers |
+|---|---|---|
+| Before these two, traced | Full | 21; 0; 4,997 |
+| With them, traced, and sharing its cores with a build | Full | 1 |
+| With them, five runs at once on four cores each | Partly idle | 0 in all five, which passed |
+
+**Left:** a session whose first touch takes over 10 s from its cell's return is ended. The cell cannot tell it from a dead one, and owes a grant in 15 s.
