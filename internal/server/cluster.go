@@ -40,8 +40,9 @@ type membership struct {
 	stopping <-chan struct{}
 	// predates says that the site has run 0.3.0, so its clients may have too.
 	predates bool
-	// disk is the ID in the stamp.
-	disk uint64
+	// disk is the ID in the stamp, and drewDisk says that this run of the node has drawn it.
+	disk     uint64
+	drewDisk bool
 
 	mu    sync.Mutex
 	stamp datadir.Stamp
@@ -50,7 +51,7 @@ type membership struct {
 }
 
 // inspectDisk refuses a data directory that is another cluster's or site's, and changes nothing.
-func inspectDisk(cfg *config.Config) (datadir.Stamp, error) {
+func inspectDisk(cfg *config.Config) (stamp datadir.Stamp, drewDisk bool, err error) {
 	stamp, found, err := datadir.Inspect(cfg.DataDir, cfg.ClusterID, cfg.Site, "replicas-v*", "maps*")
 	if err == nil && found == datadir.Unstamped && cfg.Version >= config.StampedVersion {
 		err = datadir.Foreign(cfg.DataDir, "names no cluster, so it is from release 0.3.0 or earlier, but this site's configuration has version 2 and is newer")
@@ -59,16 +60,16 @@ func inspectDisk(cfg *config.Config) (datadir.Stamp, error) {
 		err = checkNotGrown(cfg.DataDir)
 	}
 	if err != nil || !datadir.Formatted(cfg.DataDir) {
-		return stamp, err
+		return stamp, false, err
 	}
 	// A founder's stamp counts before there is any data: other founders may have agreed on what it says.
 	if kept, found, err := datadir.Inspect(cfg.DataDir, cfg.ClusterID, cfg.Site, datadir.Genesis); err == nil && found == datadir.Stamped {
 		stamp = kept
 	}
-	if stamp.Disk == 0 && found == datadir.Blank {
+	if drewDisk = stamp.Disk == 0 && found == datadir.Blank; drewDisk {
 		stamp.Disk = rand.Uint64() | 1
 	}
-	return stamp, nil
+	return stamp, drewDisk, nil
 }
 
 // Cluster implements transport.Membership.

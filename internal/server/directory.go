@@ -172,6 +172,7 @@ func (n *Node) startDirectory() error {
 		Incarnation: func() uint64 { return n.membership.Cluster().Incarnation },
 	})
 	n.Steward.Prober.DiskSpace, n.Steward.Prober.Disk = n.Host.DiskSpace, n.membership.disk
+	n.Steward.Prober.DiskUnbroken = n.membership.drewDisk
 	n.genesis.Attach(n.Steward)
 	n.Metrics.MustRegister(n.Steward)
 	n.Network.Handle(transport.KindDirectory, func(from string, payload []byte) {

@@ -122,7 +122,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	stamp, err := inspectDisk(cfg)
+	stamp, drewDisk, err := inspectDisk(cfg)
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	}
 	n.membership = &membership{
 		dataDir: cfg.DataDir, fail: n.Fail, stopping: ctx.Done(), predates: cfg.Version < config.StampedVersion,
-		disk: stamp.Disk, stamp: stamp, strangers: map[string]bool{},
+		disk: stamp.Disk, drewDisk: drewDisk, stamp: stamp, strangers: map[string]bool{},
 	}
 	n.SetTopology(fleet)
 	n.format.Store(uint32(format))

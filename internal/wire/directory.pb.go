@@ -1886,7 +1886,9 @@ type Echo struct {
 	Disk uint64 `protobuf:"fixed64,50,opt,name=disk,proto3" json:"disk,omitempty"`
 	// As in the probe.
 	Offered []*FounderDisk `protobuf:"bytes,51,rep,name=offered,proto3" json:"offered,omitempty"`
-	Room    *Echo_Room     `protobuf:"bytes,30,opt,name=room,proto3" json:"room,omitempty"`
+	// The node has run ever since it gave the disk its ID, so the disk is no image from earlier.
+	DiskUnbroken bool       `protobuf:"varint,52,opt,name=disk_unbroken,json=diskUnbroken,proto3" json:"disk_unbroken,omitempty"`
+	Room         *Echo_Room `protobuf:"bytes,30,opt,name=room,proto3" json:"room,omitempty"`
 	// The site's release.
 	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	Padding []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -1965,6 +1967,13 @@ func (x *Echo) GetOffered() []*FounderDisk {
 		return x.Offered
 	}
 	return nil
+}
+
+func (x *Echo) GetDiskUnbroken() bool {
+	if x != nil {
+		return x.DiskUnbroken
+	}
+	return false
 }
 
 func (x *Echo) GetRoom() *Echo_Room {
@@ -2375,13 +2384,14 @@ const file_wire_directory_proto_rawDesc = "" +
 	"formats_of\x18x \x03(\tR\tformatsOf\"1\n" +
 	"\vFounderDisk\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xc4\x03\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe9\x03\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
 	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12\x12\n" +
 	"\x04disk\x182 \x01(\x06R\x04disk\x123\n" +
-	"\aoffered\x183 \x03(\v2\x19.kestrel.wire.FounderDiskR\aoffered\x12+\n" +
+	"\aoffered\x183 \x03(\v2\x19.kestrel.wire.FounderDiskR\aoffered\x12#\n" +
+	"\rdisk_unbroken\x184 \x01(\bR\fdiskUnbroken\x12+\n" +
 	"\x04room\x18\x1e \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +

@@ -6,7 +6,7 @@
 - **Fix:** founders tell each other every ID that they have known a founder to have, and keep them in `founders.json`. Each looks among those for the list whose digest is the incarnation. A disk that it names founds the root, and one that it does not joins empty.
   [We had thought](../founding-on-named-disks.md#what-stops-a-second-founding) that a disk would have to give up its incarnation. None does, and a disk still founds only what names it. The Spin model was not extended.
 - **Result:** 20 of 20 such random losses ended in a healthy cluster.
-- **Left:** new disks at most of the founders still stop it, as they would stop any group, and status says so.
+- **Left:** new disks at most of the founders still stop it, as they would stop any group, and status says so. So does one new disk [after restarts of most](images-of-founding-found-again.md).
 - **Cost:** a small file at the root's founders, and a few syncs during the founding.
 - **Tests:** the case, and `TestAFoundingIsStuckOnlyOnceMostAgreedDisksAreGone`. `fleet/stuck-founding-names-way-on` needs a founding that is stuck, so it now replaces three disks where it replaced one.
 
@@ -23,4 +23,5 @@ A later model-run test asked whether old copies of `founders.json` allow a secon
 | 5 | | A blank record under fence 1 |
 
 So the fix has a cost that we had missed. Every founder must still lose its disk, and each new one needs the operator's word. But a founding that goes on keeps its incarnation, so by our reading other nodes would take this one for old disks of their own cluster.
-The disks and messages are those of a first founding in which two disks were replaced, so only undoing the fix would refuse it. The promises now name such images.
+The disks and messages are those of a first founding in which two disks were replaced, so only undoing the fix would refuse it. We widened the promises to name such images.
+[That was wrong](images-of-founding-found-again.md): the disks are the same, but the processes are not. The fourth row is fixed, and the promise is as it was.

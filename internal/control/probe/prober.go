@@ -27,8 +27,9 @@ const (
 
 // Prober sends probes and answers them. It is safe for concurrent use.
 type Prober struct {
-	// Disk answers AskDisks. It is set before the first call of Receive.
-	Disk uint64
+	// Disk and DiskUnbroken answer AskDisks. They are set before the first call of Receive.
+	Disk         uint64
+	DiskUnbroken bool
 	// Offers, if it is set by then, takes the founders' disks that another site knows of, and returns those that this one does.
 	Offers func(heard ...*wire.FounderDisk) []*wire.FounderDisk
 	// Room, if it is set by then, describes the site's disk.
@@ -78,7 +79,7 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 			echo.Room = p.DiskSpace()
 		}
 		if probe.Disk {
-			echo.Disk, echo.Offered = p.Disk, p.Offers(probe.Offered...)
+			echo.Disk, echo.DiskUnbroken, echo.Offered = p.Disk, p.DiskUnbroken, p.Offers(probe.Offered...)
 		}
 		p.network.Send(from, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
 	}

@@ -28,7 +28,8 @@ import (
 //   - Every other group's is in the root's map. The root writes it once, when it has heard the ID of each founder's disk.
 //
 // A founder of the root whose disk is replaced after some have agreed is like any voter with a lost disk. The others find their own
-// in the digest by the disks that were offered earlier, and the new one joins them empty.
+// in the digest by the disks that were offered earlier, and the new one joins them empty. That needs most of the named disks in
+// unbroken use, since any commit of the root would then be on one of them.
 //
 // No charter names a disk that is formatted later, so silence and empty disks prove nothing and need not be judged.
 // Only new disks at all the root's founders make a second root, and its nodes talk to none of the first. See models/founding.pml.

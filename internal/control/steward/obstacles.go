@@ -19,7 +19,7 @@ const (
 	namedFounders = 8
 
 	formatAllAgain = "If the cluster has never served, stop every node, empty every data directory, and format each again with --new-cluster"
-	replacedDisk   = "a founder of the root has had a new disk since others agreed on its old one, and too few of the agreed disks are known to be left, so the root cannot start. " + formatAllAgain
+	replacedDisk   = "a founder of the root has had a new disk since others agreed on its old one, and too few of the agreed disks have been in use without a restart since, so the root cannot start. " + formatAllAgain
 )
 
 // roll is what founders have said of their disks.
@@ -27,14 +27,16 @@ type roll struct {
 	// disks is nil unless each has answered with one.
 	disks               []uint64
 	silent, unformatted []string
-	// present are the disks of those that have answered. Offered has these too, and all that they know of.
-	present []uint64
+	// unbroken are the disks whose nodes have run ever since they drew their IDs.
+	unbroken []uint64
+	// offered has the disks of those that have answered, and all that they know of.
 	offered []*wire.FounderDisk
 }
 
-// keepsMostOf reports whether enough of some disks are left for their group's first election.
+// keepsMostOf reports whether most of some disks are certain to have all that they ever had. One whose node has restarted may be an
+// image from within the founding, of a cluster that has served since.
 func (r roll) keepsMostOf(named []uint64) bool {
-	lost := slices.DeleteFunc(slices.Clone(named), func(disk uint64) bool { return slices.Contains(r.present, disk) })
+	lost := slices.DeleteFunc(slices.Clone(named), func(disk uint64) bool { return slices.Contains(r.unbroken, disk) })
 	return 2*len(lost) < len(named)
 }
 
@@ -46,12 +48,15 @@ func callRoll(founders []string, echoes []*wire.Echo) (r roll) {
 		case echo.Disk == 0:
 			r.unformatted = append(r.unformatted, founders[i])
 		default:
-			r.present = append(r.present, echo.Disk)
+			r.disks = append(r.disks, echo.Disk)
+			if echo.DiskUnbroken {
+				r.unbroken = append(r.unbroken, echo.Disk)
+			}
 			r.offered = append(append(r.offered, echo.Offered...), &wire.FounderDisk{Site: founders[i], Id: echo.Disk})
 		}
 	}
-	if len(r.present) == len(founders) {
-		r.disks = r.present
+	if len(r.disks) < len(founders) {
+		r.disks = nil
 	}
 	return r
 }
