@@ -67,17 +67,17 @@ func (r *Register) mayHoldTouchOf(e *entry) bool {
 	return r.late > r.timely || r.now-touchEvery < missedSince || max(e.heardAt, e.touchedAt)-touchEvery > missedSince
 }
 
-// holdsTouchOf reports whether the fault is shown to be the fleet's load. The cell is swamped, and either the session's node
-// is starved like most others, or several nodes that lose no packets have lately been late.
+// holdsTouchOf reports whether the fault is shown to be the fleet's load. The cell is starved, and either the session's node
+// is so like most others, or several nodes that lose no packets have lately been late.
 func (r *Register) holdsTouchOf(e *entry) bool {
 	shared := e.starved && 2*r.timelyStarved >= r.timely || r.now-r.crowdLateAt < permitTime
-	return r.Swamped && shared && r.showsLife(e) && r.now-min(e.dueAt, e.excusedSince) < longestExcuse
+	return r.Starved && shared && r.showsLife(e) && r.now-min(e.dueAt, e.excusedSince) < longestExcuse
 }
 
-// showsLife needs a session that has reached the cell since this replica began to serve. Its sponsors must not have
-// missed it for 3 s, or it must have sent a touch within a permit's time.
+// showsLife needs a session that has reached the cell since this replica began to serve. It must have sent a touch
+// within a permit's time. On a full machine it is enough that its sponsors have not missed it for 3 s.
 func (r *Register) showsLife(e *entry) bool {
-	heard := r.now-touchEvery < e.unsoundSince(r.now) || r.now-e.aliveAt < permitTime
+	heard := r.now-e.aliveAt < permitTime || r.Swamped && r.now-touchEvery < e.unsoundSince(r.now)
 	return e.seen && heard
 }
 
@@ -141,7 +141,7 @@ func (r *Register) outageOf(e *entry) time.Duration {
 }
 
 // downSinceDue is for how long the session's next touch has been due in vain, unless it has had its chance all the same.
-// A replica that has just started cannot know. Time that a swamped cell excuses counts too, or the session's node would ask
+// A replica that has just started cannot know. Time that a starved cell excuses counts too, or the session's node would ask
 // for no more, and it could never work again.
 func (r *Register) downSinceDue(e *entry) time.Duration {
 	switch {

@@ -224,11 +224,11 @@ func TestAStarvedCellGivesEachSessionAPermitFromItsReturn(t *testing.T) {
 	}
 }
 
-// swampedStage has a starved node that drops datagrams, and whose touches have waited until its session's time is up.
-func swampedStage(t *testing.T) *stage {
+// starvedStage has a starved node that drops datagrams, and whose touches have waited until its session's time is up.
+func starvedStage(t *testing.T, swamped bool) *stage {
 	s := newStage(t)
 	s.start(limits.DefaultTTL)
-	s.register.Starved, s.register.Swamped, s.holder.starvedUntil = true, true, Never
+	s.register.Starved, s.register.Swamped, s.holder.starvedUntil = true, swamped, Never
 	for _, command := range []string{"run 5s", "lossy", "run 3s", "delay cell node 8s", "run 30s"} {
 		s.play(strings.Fields(command))
 	}
@@ -237,17 +237,31 @@ func swampedStage(t *testing.T) *stage {
 }
 
 func TestASessionThatASwampedCellSparesGetsTimeToWork(t *testing.T) {
-	s := swampedStage(t)
+	s := starvedStage(t, true)
 	s.play(strings.Fields("delay cell node 1.5s"))
 	s.run(2 * longestExcuse)
 	require.False(t, s.ended, &s.story)
 	require.True(t, s.believes, &s.story)
 }
 
-func TestTimeToWorkDoesNotRenewASwampedCellsPatience(t *testing.T) {
-	s := swampedStage(t)
-	s.run(longestExcuse)
+func TestACellUnderAQuotaSparesASessionOnlyWhileItsTouchesCome(t *testing.T) {
+	s := starvedStage(t, false)
+	s.play(strings.Fields("delay cell node 1.5s"))
+	s.run(2 * longestExcuse)
+	require.True(t, s.believes && !s.ended, &s.story)
+
+	s = starvedStage(t, false)
+	s.play(strings.Fields("cut node cell"))
+	s.run(permitTime + touchGap)
 	require.True(t, s.ended, &s.story)
+}
+
+func TestTimeToWorkDoesNotRenewASwampedCellsPatience(t *testing.T) {
+	for _, swamped := range []bool{true, false} {
+		s := starvedStage(t, swamped)
+		s.run(longestExcuse)
+		require.True(t, s.ended, &s.story)
+	}
 }
 
 func TestALinkThatHasAskedForNothingLeavesTheTimeLeftAlone(t *testing.T) {

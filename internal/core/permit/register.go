@@ -74,7 +74,7 @@ type entry struct {
 	aliveAt, lossyUntil time.Duration
 	// seen says that it was not just replayed, and starved is what it said of its node.
 	seen, starved bool
-	// excusedSince is when the first touch was due that a swamped cell has excused since the session last earned its time, or Never.
+	// excusedSince is when the first touch was due that a starved cell has excused since the session last earned its time, or Never.
 	excusedSince time.Duration
 	// Its nodes are told of an outage of the cell until outageToldUntil.
 	outage, outageToldUntil time.Duration
