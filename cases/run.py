@@ -98,10 +98,10 @@ def isolate(argv: list[str], under: list[str], capture: bool) -> Result:
         return Result(CRASHED if crash else code, (done.stdout or "") + crash)
 
 
-def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, Result]:
+def run_all(cases: list[str], arguments: list[str], per_lane: int, at_once: int | None) -> dict[str, Result]:
     cores = sorted(os.sched_getaffinity(0))
     lanes: queue.Queue[str] = queue.Queue()
-    for first in [*range(0, max(1, len(cores) - CORES_PER_LANE + 1), CORES_PER_LANE)] * per_lane:
+    for first in ([*range(0, max(1, len(cores) - CORES_PER_LANE + 1), CORES_PER_LANE)] * per_lane)[:at_once]:
         lanes.put(",".join(map(str, cores[first : first + CORES_PER_LANE])))
 
     def run(case: str) -> Result:
@@ -137,8 +137,11 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="cases, as AREA/NAME, or areas; by default all")
     parser.add_argument("--known-issues", action="store_true", help="only those that are expected to fail")
     parser.add_argument("--share-of", metavar="COMMIT", help="only those that CI runs for this commit")
+    parser.add_argument("--at-once", type=int, metavar="COUNT", help="by default one for every two cores")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
     args = parser.parse_args()
+    if args.at_once is not None and args.at_once < 1:
+        parser.error("--at-once must be 1 or more")
     os.chdir(HERE.parent)
     cases, known = every_case(), listed("known-issues.txt")
     for name in args.names + known + listed("silent-deaths.txt"):
@@ -159,7 +162,7 @@ def main() -> int:
         binary = f"{folder}/kestrel"
         subprocess.run(["go", "build", "-o", binary, "./cmd/kestrel"], check=True)
         for per_lane in CASES_PER_LANE:
-            results |= run_all(cases, [binary] + ["control"] * args.control, per_lane)
+            results |= run_all(cases, [binary] + ["control"] * args.control, per_lane, args.at_once)
             cases = [case for case in cases if results[case].code == NO_VERDICT]
     return 0 if report(results, [] if args.control else known) else 1
 
