@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,8 +22,8 @@ const (
 	// and how often the guard looks at a program that runs: it may have gone, or the machine have been
 	// suspended, which stops timers.
 	sweepInterval = 20 * time.Millisecond
-	// The kernel continues a guard that has taken no step for stoppedAfter. One that takes none for frozenAfter even so,
-	// as under a debugger, is killed with its program when the lease runs out.
+	// The kernel continues a guard that has taken no step for stoppedAfter. One in which no thread runs for frozenAfter
+	// even so, as under a debugger, is killed with its program when the lease runs out.
 	stoppedAfter = 100 * time.Millisecond
 	frozenAfter  = 500 * time.Millisecond
 	// settleTime is for how long after a resume a process that stops itself is continued again.
@@ -57,6 +58,10 @@ type guard struct {
 	settledAt time.Duration
 	// These have the kernel continue the guard, and kill it.
 	wakeAfter, dieAfter func(time.Duration)
+	// exposed and starting tell the lookouts that the program may be running, and that its start has yet to return.
+	exposed, starting atomic.Bool
+	// leftPaused says that someone else has paused the program: an outer hold's guard, or a lookout.
+	leftPaused chan os.Signal
 	// failure says why the program could not start.
 	failure string
 }
@@ -86,7 +91,8 @@ func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) err
 	// The kernel repeats no signal that is ignored.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGCONT)
 	g := &guard{family: adopt(), orders: readOrders(from), outcomes: to, pins: pins{}, wakeAfter: newAlarm(syscall.SIGCONT), dieAfter: newAlarm(syscall.SIGKILL)}
-	g.meanwhile = g.keepTime
+	g.meanwhile, g.leftPaused = g.keepTime, make(chan os.Signal, 1)
+	postLookouts(g.standIn)
 	g.run()
 	g.brake()
 	g.killAll()
@@ -102,9 +108,9 @@ func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) err
 // run returns when whatever is left of the program is to be killed.
 func (g *guard) run() {
 	arrived := g.orders.arrived
-	deaths, leftPaused := make(chan os.Signal, 1), make(chan os.Signal, 1)
+	deaths := make(chan os.Signal, 1)
 	signal.Notify(deaths, syscall.SIGCHLD)
-	signal.Notify(leftPaused, resumeSignal)
+	signal.Notify(g.leftPaused, resumeSignal)
 	for {
 		wait := min(g.until-now(), sweepInterval)
 		switch {
@@ -124,7 +130,7 @@ func (g *guard) run() {
 				g.stop()
 				g.killAt = min(g.killAt, now()+g.timeLeft())
 			}
-		case <-leftPaused:
+		case <-g.leftPaused:
 			g.paused = g.started
 		case <-deaths:
 		case <-time.After(wait):
@@ -197,18 +203,44 @@ func (g *guard) keepTime() {
 	}
 }
 
+// standIn keeps time on a lookout's thread, so that a guard which is only slow does not pass for a frozen one.
+func (g *guard) standIn() {
+	if !g.exposed.Load() {
+		return
+	}
+	switch left := g.orders.latest().Until - haltLead - now(); {
+	case left > 0:
+		g.setDeath(left)
+	case g.starting.Load():
+		// To pause a process before its exec would hold up its start for good.
+	default:
+		g.census.pause(0)
+		g.exposed.Store(false)
+		select {
+		case g.leftPaused <- resumeSignal:
+		default:
+		}
+	}
+	if !g.exposed.Load() {
+		g.dieAfter(0)
+	}
+}
+
 // setAlarms covers a guard that takes no further step, while its program has so much time left.
 func (g *guard) setAlarms(left time.Duration) {
-	left -= left / clock.SlewShare
-	g.wakeAfter(min(left, stoppedAfter))
-	g.dieAfter(max(left, frozenAfter))
+	g.exposed.Store(true)
+	g.wakeAfter(min(left-left/clock.SlewShare, stoppedAfter))
+	g.setDeath(left)
 }
+
+func (g *guard) setDeath(left time.Duration) { g.dieAfter(max(left-left/clock.SlewShare, frozenAfter)) }
 
 // brake pauses the members that can be found at once.
 func (g *guard) brake() {
 	g.paused = true
 	g.signalGroup(syscall.SIGSTOP)
 	// To find a large family on a busy machine may take longer than frozenAfter.
+	g.exposed.Store(false)
 	g.dieAfter(0)
 	g.census.pause(g.group)
 }
@@ -239,6 +271,8 @@ func (g *guard) letRun() {
 }
 
 func (g *guard) start() bool {
+	g.starting.Store(true)
+	defer g.starting.Store(false)
 	g.setAlarms(max(g.timeLeft(), time.Millisecond))
 	command := exec.Command(g.argv[0], g.argv[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr

@@ -17,6 +17,9 @@ func adoptOrphans() {}
 // newAlarm has no means outside Linux. There only the holder continues a paused guard.
 func newAlarm(syscall.Signal) (set func(after time.Duration)) { return func(time.Duration) {} }
 
+// postLookouts is not needed outside Linux, where nothing kills a guard that is late.
+func postLookouts(func()) {}
+
 // pins have no means outside Linux. There anyone's SIGCONT lets a paused program run until the next sweep.
 type pins map[int]bool
 
