@@ -21,7 +21,8 @@ import (
 
 func TestSearch(t *testing.T) {
 	t.Parallel()
-	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 1}})
+	// The first report of thousands of hosts waits for some twenty syncs in a row, and is rightly refused if they take 5 s.
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 1}, Dir: launchtest.MemoryDir(t)})
 	share(t, cluster, searchTests)
 	share(t, cluster, placementTests)
 	share(t, cluster, map[string]func(user){"hosts-return-to-their-own-site": hostsReturnToTheirOwnSite})

@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,11 +54,29 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// MemoryDir returns a folder whose syncs do not wait for other tests' writes, or else an ordinary one.
+func MemoryDir(t testing.TB) string {
+	const memory, room = "/dev/shm", 4 << 30
+	var stat syscall.Statfs_t
+	if syscall.Statfs(memory, &stat) != nil || stat.Bavail < room/uint64(stat.Bsize) {
+		return t.TempDir()
+	}
+	dir, err := os.MkdirTemp(memory, "launchtest") //nolint:usetesting // TempDir cannot be told where.
+	if err != nil {
+		return t.TempDir()
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
 // Start returns a cluster that is ready, and stops it when the test ends. It fills in the spec's
-// Dir and Binary. If the test fails, it prints the end of each node's log.
+// Binary, and its Dir if that is empty.
+// If the test fails, it prints the end of each node's log.
 func Start(t testing.TB, spec launch.Spec) *launch.Cluster {
 	t.Helper()
-	spec.Dir, spec.Binary = t.TempDir(), Binary(t)
+	if spec.Binary = Binary(t); spec.Dir == "" {
+		spec.Dir = t.TempDir()
+	}
 	cluster, err := launch.Create(spec)
 	if err != nil {
 		t.Fatal(err)
