@@ -140,8 +140,9 @@ func (c *connection) start(r *request, call func(context.Context) (any, error)) 
 	running := &runningCall{cancel: cancel}
 	c.running[r.ID] = running
 	c.calls.Go(func() {
-		defer cancel()
 		result, err := call(ctx)
+		// This comes before the lock, so that no receipt follows the answer.
+		cancel()
 		c.mu.Lock()
 		delete(c.running, r.ID)
 		c.mu.Unlock()

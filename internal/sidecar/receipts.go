@@ -23,10 +23,15 @@ const receiptForm = "%s %q %d %d"
 // callKey is that of a call's ID in its context.
 type callKey struct{}
 
-// giveReceipt returns once the receipt is in the socket, where it outlasts the sidecar.
+// giveReceipt returns once the receipt is in the socket, where it outlasts the sidecar. A call whose context has ended
+// makes no request and needs none. It may have been answered, as when an attempt of a placement outlasts the call.
 func (c *connection) giveReceipt(ctx context.Context, r client.Receipt) {
 	receipt := fmt.Sprintf(receiptForm, r.Session, r.Key, r.Request, r.Renewal)
-	c.out.send(object{"event": "asking", "call": ctx.Value(callKey{}), "receipt": receipt})
+	c.mu.Lock()
+	if ctx.Err() == nil {
+		c.out.send(object{"event": "asking", "call": ctx.Value(callKey{}), "receipt": receipt})
+	}
+	c.mu.Unlock()
 	c.out.flush()
 }
 
