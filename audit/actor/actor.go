@@ -274,22 +274,16 @@ func (a *actor) notice(event client.Event) {
 	a.Log.Note(e)
 }
 
-// noteStalls calls nothing of the library, so that a wait inside that passes for no stall.
-func (a *actor) noteStalls(life context.Context) {
-	for previous := record.Now(); sleep(life, 10*time.Millisecond); previous = record.Now() {
-		if now := record.Now(); now-previous > record.LeastStall {
-			a.Log.Add(&record.Entry{Kind: record.Stall, Call: previous, Return: now})
-		}
-	}
-}
-
 // sample records when the library lets the controller act, and keeps a writer on every lease.
 func (a *actor) sample(life context.Context) {
 	const period, savePeriod = 10 * time.Millisecond, 250 * time.Millisecond
 	unsaved, saved := map[*client.Lease]*record.Entry{}, map[*client.Lease]time.Duration{}
-	go a.noteStalls(life)
-	for sleep(life, period) {
+	for previous := record.Now(); sleep(life, period); {
 		now := record.Now()
+		if now-previous > savePeriod {
+			a.Log.Add(&record.Entry{Kind: record.Stall, Call: previous, Return: now})
+		}
+		previous = now
 		for _, lease := range a.session.Leases() {
 			if deadline := lease.Deadline(); lease.Err() == nil {
 				unsaved[lease] = &record.Entry{Kind: record.Belief, Key: lease.Key(), Fence: uint64(lease.Fence()), Call: now, Return: now}

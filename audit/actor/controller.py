@@ -20,7 +20,6 @@ NAME = "python-" + CONFIG["Sites"][CONFIG["Index"]]
 POOLED = NAME + "-pooled"
 PROCESS = f"{NAME}#{CONFIG['Incarnation']}"
 PACE = CONFIG["Pace"] / 1e9
-LEAST_STALL_NS = 250_000_000
 OUTCOMES: dict[type[kestrel.Error], str] = {
     kestrel.Unknown: "unknown",
     kestrel.Fenced: "fenced",
@@ -76,14 +75,6 @@ def sample(lease: kestrel.Lease, given_up: threading.Event) -> None:
         time.sleep(0.02)
     if not given_up.is_set():
         note(under("event", lease) | {"Detail": "lost"}, time.monotonic_ns())
-
-
-def note_stalls() -> None:
-    while True:
-        before = time.monotonic_ns()
-        time.sleep(0.01)
-        if (now := time.monotonic_ns()) - before > LEAST_STALL_NS:
-            save({"Kind": "stall", "Call": before, "Return": now})
 
 
 def unique() -> str:
@@ -199,7 +190,7 @@ def main() -> None:
         session = open_session(POOLED, "audit")
         for loop in contend_made, contend_chains:
             threading.Thread(target=loop, args=[session]).start()
-    note_stalls()
+    threading.Event().wait()
 
 
 main()

@@ -17,9 +17,6 @@ import (
 	"example.com/kestrel/internal/lab/testnet"
 )
 
-// unconfirmed is for how long every renewal must fail before a lease with the default TTL is in doubt.
-const unconfirmed = 1400 * time.Millisecond
-
 // spareAddresses is where the sites' second addresses start in a region's plan.
 const spareAddresses = 1000
 
@@ -135,59 +132,32 @@ func (o *round) renumber() {
 }
 
 // keepLease demands that a controller that can reach only this site's node gets a record, and stays out of doubt.
-// Doubt is the right answer on a machine that did not run. Such a trial shows nothing, so another must succeed in its place.
 func (r *run) keepLease(site *launch.Site) {
-	const trials = 5
-	for trial := 1; ; trial++ {
-		doubted, err := r.tryLease(site, fmt.Sprint(site.Name, "/probe-", trial))
-		if err == nil || r.ctx.Err() != nil {
-			return
-		}
-		var stalled time.Duration
-		if doubted != 0 {
-			stalled = r.stalls().Within(doubted-unconfirmed, doubted)
-		}
-		if stalled < unconfirmed/2 || trial == trials {
-			r.fail("rejoins", "no steady lease through %s in a healthy cluster: %v (trial %d, after stalls of %v)", site.Name, err, trial, stalled)
-			return
-		}
-		r.say("the lease through %s shows nothing, since the machine stalled for %v before its doubt", site.Name, stalled)
-	}
-}
-
-// tryLease holds a record for two TTLs, or until it falls into doubt.
-func (r *run) tryLease(site *launch.Site, key string) (doubted time.Duration, err error) {
 	const twoTTLs = 3200 * time.Millisecond
-	local, err := client.Dial([]string{site.Addr}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr != site.Addr {
-			return nil, errors.New("not this site's node")
+	err := func() error {
+		local, err := client.Dial([]string{site.Addr}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != site.Addr {
+				return nil, errors.New("not this site's node")
+			}
+			return r.dial(ctx, addr)
+		}))
+		if err != nil {
+			return err
 		}
-		return r.dial(ctx, addr)
-	}))
-	if err != nil {
-		return 0, err
+		defer local.Close()
+		session, err := local.Open(r.ctx, client.Controller{Name: "probe"})
+		if err != nil {
+			return err
+		}
+		lease, err := session.TryAcquire(r.ctx, site.Name+"/probe")
+		if err != nil {
+			return err
+		}
+		held := lease.Context()
+		r.sleep(twoTTLs)
+		return context.Cause(held)
+	}()
+	if err != nil && r.ctx.Err() == nil {
+		r.fail("rejoins", "no steady lease through %s in a healthy cluster: %v", site.Name, err)
 	}
-	defer local.Close()
-	session, err := local.Open(r.ctx, client.Controller{Name: "probe"})
-	if err != nil {
-		return 0, err
-	}
-	lease, err := session.TryAcquire(r.ctx, key)
-	if err != nil {
-		return 0, err
-	}
-	held := lease.Context()
-	select {
-	case <-held.Done():
-	case <-time.After(twoTTLs):
-	}
-	return record.Now(), context.Cause(held)
-}
-
-// stalls are the clients' so far. One is saved only when it ends.
-func (r *run) stalls() record.Stalls {
-	r.sleep(time.Second)
-	stalls, err := record.LoadStalls(History(r.Dir))
-	r.check(err)
-	return stalls
 }

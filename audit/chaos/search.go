@@ -15,9 +15,6 @@ const (
 	longestLeave, lastVisit = 10 * time.Second, 3 * time.Second
 	// retirementLimit allows for the next batch, and for the one before to expire.
 	retirementLimit = 5 * time.Second
-	// A node that has not run for flaggedStall may have missed reports, so it must flag its site for as long as a retirement takes.
-	// Even so an answer with no flag is owed within stallsLimit.
-	flaggedStall, stallsLimit = 400 * time.Millisecond, time.Minute
 )
 
 // stopInSight has a host of each site end without a word on a healthy fleet. No query matches them.
@@ -54,33 +51,20 @@ func (r *run) awaitWholeSearch(quiet time.Time, stopped []record.Host) {
 		for _, host := range stopped {
 			r.awaitFlagOf(host, overdue)
 		}
-		r.awaitNoFlagBut(stopped, retired, overdue)
+		r.awaitNoFlagBut(stopped, overdue)
 		r.retireHosts(stopped)
 		retired = time.Now()
 	}
 	for r.ctx.Err() == nil {
 		late := overdue()
-		asked := record.Now()
 		if q := (&record.Query{MaxCPU: 100, MinRAM: -1}); r.reader.Search(r.ctx, q) {
 			break
-		} else if late && (r.namesSilentHost() || !r.stallMayFlag(asked, retired)) {
+		} else if late {
 			r.fail("search-settles", "a healthy fleet still flags %v", q.Missing)
 			break
 		}
 		r.sleep(200 * time.Millisecond)
 	}
-}
-
-func (r *run) namesSilentHost() bool {
-	answer, err := r.reader.Client.Search(r.ctx, client.Query{Count: true})
-	r.check(err)
-	return err != nil || slices.ContainsFunc(answer.Missing, func(gap client.Gap) bool { return gap.SilentHosts > 0 })
-}
-
-// stallMayFlag reports whether the machine stalled so shortly before a question that the answer may owe a flag for it.
-// That is never one which names a silent host.
-func (r *run) stallMayFlag(asked time.Duration, retired time.Time) bool {
-	return time.Since(retired) < stallsLimit && r.stalls().LastEnd(flaggedStall) > asked-retirementLimit
 }
 
 // awaitFlagOf requires that a host's site is flagged throughout, and in the end by that host's name.
@@ -99,18 +83,17 @@ func (r *run) awaitFlagOf(host record.Host, overdue func() bool) {
 }
 
 // awaitNoFlagBut requires an answer of the whole fleet that only these hosts flag.
-func (r *run) awaitNoFlagBut(hosts []record.Host, retired time.Time, overdue func() bool) {
+func (r *run) awaitNoFlagBut(hosts []record.Host, overdue func() bool) {
 	other := func(gap client.Gap) bool {
 		return gap.SilentHosts != 1 || !slices.ContainsFunc(hosts, func(host record.Host) bool { return host.ID == gap.SilentHost })
 	}
 	for ; r.ctx.Err() == nil; r.sleep(200 * time.Millisecond) {
-		late, asked := overdue(), record.Now()
+		late := overdue()
 		answer, err := r.reader.Client.Search(r.ctx, client.Query{Count: true})
 		if r.check(err); err != nil || !slices.ContainsFunc(answer.Missing, other) {
 			return
 		}
-		named := slices.ContainsFunc(answer.Missing, func(gap client.Gap) bool { return other(gap) && gap.SilentHosts > 0 })
-		if late && (named || !r.stallMayFlag(asked, retired)) {
+		if late {
 			r.fail("search-settles", "more than its stopped hosts flag a healthy fleet: %v", answer.Missing)
 			return
 		}

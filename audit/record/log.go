@@ -93,9 +93,7 @@ func (l *Log) Add(e *Entry) {
 }
 
 // Load reads every history in dir, in the order of the calls.
-func Load(dir string) ([]*Entry, error) { return load(dir, func([]byte) bool { return true }) }
-
-func load(dir string, wanted func(line []byte) bool) ([]*Entry, error) {
+func Load(dir string) ([]*Entry, error) {
 	paths, err := filepath.Glob(filepath.Join(dir, "*.jsonl"))
 	if err != nil {
 		return nil, err
@@ -109,9 +107,6 @@ func load(dir string, wanted func(line []byte) bool) ([]*Entry, error) {
 		latest := map[uint64]*Entry{}
 		// A kill can cut the last line short.
 		for line := range bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]) {
-			if !wanted(line) {
-				continue
-			}
 			e := new(Entry)
 			if err := json.Unmarshal(line, e); err != nil {
 				return nil, fmt.Errorf("%s: %w", path, err)

@@ -53,7 +53,7 @@ const (
 	Earlier Kind = "earlier"
 	// Forget is the operator's word that the silent hosts of the sites in Detail are gone, which ends an upgrade from a release that saved none.
 	Forget Kind = "forget"
-	// Stall says that the process did not run from Call to Return.
+	// Stall says that the process did not run from Call to Return. It excuses nothing.
 	Stall Kind = "stall"
 	// Flood counts, in Size, the writes that a greedy client had saved.
 	Flood Kind = "flood"

@@ -15,9 +15,6 @@ import (
 // promised is the time within which a failover or a refusal comes.
 const promised = 15 * time.Second
 
-// givesUp is the soonest that a library ends a call by itself.
-const givesUp = 14 * time.Second
-
 // LongestStall is the count that shows how busy the machine was.
 const LongestStall = "longest unplanned stall in ms"
 
@@ -141,13 +138,6 @@ func overlaps(e *record.Entry, from, to time.Duration) bool {
 	return e.Call <= to && (e.Return == 0 || e.Return >= from)
 }
 
-// late leaves out the time for which the caller itself did not run once the library was due to give up.
-func (c *checker) late(e *record.Entry) bool {
-	over := e.Return - e.Call - promised
-	return over > 0 && !c.paused(e.Process, e.Call, e.Return) &&
-		over > record.Stalls(c.kinds[record.Stall]).Of(e.Process).Within(e.Call+givesUp, e.Return)
-}
-
 func (c *checker) checkCalls() {
 	for _, e := range c.history {
 		if e.Outcome == record.Unclassified {
@@ -158,7 +148,7 @@ func (c *checker) checkCalls() {
 		}
 		span := slices.Contains([]record.Kind{record.Pause, record.Down, record.Hold, record.Upgrade}, e.Kind)
 		untimed := span || e.Detail == record.Waiting || e.Controller() == record.Worker
-		if e.Outcome != "" && !untimed && c.late(e) {
+		if e.Outcome != "" && !untimed && e.Return-e.Call > promised && !c.paused(e.Process, e.Call, e.Return) {
 			c.broken("answers-in-time", fmt.Sprint("the call took ", e.Return-e.Call), e)
 		}
 		if e.Detail == record.Final && e.Outcome != record.OK && e.Outcome != record.NotFound {

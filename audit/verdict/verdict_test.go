@@ -179,18 +179,6 @@ func TestHostsThatAreNotOwed(t *testing.T) {
 	}
 }
 
-// refuseLate makes a call of a#0 take from 7 to 22.5, and a process stall.
-func (s story) refuseLate(stalled string, from, to float64) {
-	s["stale"].Return = at(22.5)
-	s.add("stall", stalled, record.Stall, from, to, record.Entry{})
-}
-
-func TestACallerThatDoesNotRunCannotBeAnswered(t *testing.T) {
-	s := legal()
-	s.refuseLate("a#0", 20.9, 22.5)
-	require.Empty(t, s.rules())
-}
-
 func TestPlantedErrorsAreNoticed(t *testing.T) {
 	type entry = record.Entry
 	for _, planted := range []struct {
@@ -241,9 +229,6 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 			s.add("stuck", "b#0", record.Put, 9, 20, entry{Outcome: record.Unknown, Fence: 8, Value: "k"})
 		}},
 		{"a late refusal", "answers-in-time", func(s story) { s["stale"].Return = at(22.5) }},
-		{"a refusal is later than its caller's stall explains", "answers-in-time", func(s story) { s.refuseLate("a#0", 21.5, 21.9) }},
-		{"a late refusal's caller stalled before it was due", "answers-in-time", func(s story) { s.refuseLate("a#0", 15, 21) }},
-		{"a refusal is late while another process stalls", "answers-in-time", func(s story) { s.refuseLate("b#0", 21, 22.5) }},
 		{"a write without a majority", "needs-majority", func(s story) { s["round"].Claims.Stopped = []string{"h"} }},
 		{"a healthy owner is evicted", "no-eviction", func(s story) { s.add("lost", "b#0", record.Event, 18, 18, entry{Detail: "lost", Fence: 8}) }},
 		{"a good fence is refused", "true-refusals", func(s story) {
