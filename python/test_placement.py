@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from unittest import mock
 
 import kestrel
 from test_cluster import ClusterCase
@@ -40,3 +41,15 @@ class PlacementTest(ClusterCase):
                 host = kestrel.Host(f"{odd}{os.getpid()}-{number}", "", 0, {name + "_capacity": 2}, labels)
                 kestrel.reserve(self.client, session, host, {name: 2})
                 self.assertRaises(kestrel.Held, kestrel.reserve, self.client, session, host, {name: 1})
+
+    def test_a_reservation_that_ends_while_it_is_checked_is_refused(self) -> None:
+        session, labels = self.session("placer"), {"reserve_in": os.environ["KESTREL_HOME"]}
+        host = kestrel.Host(f"ended{os.getpid()}", "", 0, {"cores_capacity": 2}, labels)
+        others = kestrel.reservations._others
+
+        def after_the_end(*terms):
+            session.close()
+            return others(*terms)
+
+        with mock.patch("kestrel.reservations._others", after_the_end):
+            self.assertRaises(kestrel.Refused, kestrel.reserve, self.client, session, host, {"cores": 2})

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 
 from .client import Client, Host
-from .errors import Error, Held, Invalid, NotFound, OverQuota
+from .errors import Error, Held, Invalid, NotFound, OverQuota, Refused
 from .lease import Lease
 from .session import Session
 from .transport import Message
@@ -54,6 +54,8 @@ def reserve(
             if reserved[name] + amount > host.attrs[name + "_capacity"]:
                 raise Held(f"host {host.id!r} has too little {name} left")
         _sweep(client, ended[:_SWEPT_AT_ONCE])
+        if lease.lost or lease.recalled:
+            raise Refused(f"{key!r} was not granted for long enough")
     except BaseException:
         with contextlib.suppress(Error):
             lease._release(client.transport.deadline())

@@ -41,3 +41,11 @@ func TestAnEmptiedHomeIsNotFilledAgainByAddingOrOmittingTheChanges(t *testing.T)
 		require.NoError(t, checkVacant(emptied, &kestrelv1.BackupHome{Records: 1, Edition: first}, source, floor), "a repeat leaves it alone")
 	}
 }
+
+func TestAnEditionWithoutRecordsLeavesTheStampOfAnEmptiedHome(t *testing.T) {
+	const source, floor = 99, 1 << 44
+	require.True(t, keepsItsStamp(&wire.HomeState{Source: stamp(source, floor)}, source, floor))
+	require.False(t, keepsItsStamp(&wire.HomeState{Source: stamp(source, floor), Restoring: true}, source, floor), "it has never served")
+	require.False(t, keepsItsStamp(&wire.HomeState{Source: stamp(source, floor)}, source, 2*floor))
+	require.False(t, keepsItsStamp(nil, source, floor))
+}

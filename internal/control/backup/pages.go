@@ -50,6 +50,12 @@ func servesAnEdition(state *wire.HomeState, source, floor uint64) bool {
 	return state != nil && !state.Restoring && edition > 0 && (edition < emptyEdition || edition == emptyEdition && state.Records > 0)
 }
 
+// keepsItsStamp reports whether no edition may close a home again. One without records would make a home that clients have emptied
+// pass for one that has never had any, and the next would fill it.
+func keepsItsStamp(state *wire.HomeState, source, floor uint64) bool {
+	return servesAnEdition(state, source, floor) || filledBy(state, source, floor, 0) && !state.Restoring
+}
+
 // emptyEdition stands for any that has no records, so that such a home differs from one that clients have emptied.
 const emptyEdition = 1 << 32
 
@@ -83,7 +89,7 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 	err := each(homes, func(i int, home *kestrelv1.BackupHome) (err error) {
 		cell, epoch := place(home.Name)
 		state := s.accounts[cell].home(home.Name)
-		if home.Edition > 0 && servesAnEdition(state, source, intake.Floor) {
+		if home.Edition > 0 && keepsItsStamp(state, source, intake.Floor) {
 			return nil
 		}
 		attempt := attemptOf(state, source, intake.Floor)

@@ -109,3 +109,21 @@ func TestABackupThatNeverAppearedBeginsAgainButReplacesNoChanges(t *testing.T) {
 	require.ErrorIs(t, WriteAfter(path+".base", summary, func(uint64) error { return os.ErrClosed }), os.ErrClosed)
 	require.NoFileExists(t, path+".base")
 }
+
+func TestAHomeThatTheChangesHaveSavedLosesItsWarning(t *testing.T) {
+	dir := t.TempDir()
+	warnings := []string{"home a is not saved: it is closed until it is restored", "home ab is not saved: it is closed until it is restored"}
+	path, err := write(t, page("a", "", ""), commit, page("ab", "", ""), commit, &frame{Kind: &kestrelv1.BackupFrame_Summary{Summary: &kestrelv1.BackupSummary{
+		Homes: []*kestrelv1.BackupHome{{Name: "a", Lost: true}, {Name: "ab", Lost: true}}, Warnings: warnings,
+	}}})
+	require.NoError(t, err)
+	base, err := Open(path)
+	require.NoError(t, err)
+	defer base.Close()
+	changes := filepath.Join(dir, "changes")
+	startChanges(t, changes, base, nil)
+	resumed(t, changes, base, func(c *Changes) {
+		require.NoError(t, c.Append(&kestrelv1.FeedBatch{Home: "a", Kind: kestrelv1.FeedBatch_SYNCED}))
+	})
+	require.Equal(t, warnings[1:], merged(t, base, changes, false).Summary.Warnings)
+}

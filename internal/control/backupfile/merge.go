@@ -141,6 +141,9 @@ func (m *merger) apply(batch *kestrelv1.FeedBatch, offset int64) {
 	if batch.Kind == kestrelv1.FeedBatch_SYNCED {
 		p.records, p.snapshot, p.replaces = p.snapshot, nil, true
 		p.home.Lost = false
+		m.summary.Warnings = slices.DeleteFunc(m.summary.Warnings, func(warning string) bool {
+			return strings.HasPrefix(warning, "home "+batch.Home+" is not saved:")
+		})
 		p.home.Edition++
 	}
 }

@@ -78,7 +78,7 @@ func (y *history) receive(from string, payload []byte) {
 	}()
 }
 
-// answer returns nil if the site is busy, as it is while a failover needs the machine.
+// answer returns nil if the site is busy, as it is while a failover needs the machine, or as it stops.
 func (y *history) answer(request *wire.HistoryRequest) *wire.Answer {
 	h := y.host
 	if h.now() < time.Duration(h.resources.hushedUntil.Load()) {
@@ -87,21 +87,30 @@ func (y *history) answer(request *wire.HistoryRequest) *wire.Answer {
 	if saved := y.readDisk(request); saved != nil {
 		return saved
 	}
-	h.mu.RLock()
-	r := h.runners[group.ID(request.Cell)]
-	h.mu.RUnlock()
-	if r == nil {
-		return &wire.Answer{Code: wire.Code_COMPACTED}
-	}
-	unsaved := askCell(r, func(c *cell.Cell) *wire.Answer { return c.Past(request.Query, int(request.MaxBytes)) })
+	unsaved := y.readReplica(request)
 	if unsaved.GetCode() != wire.Code_COMPACTED {
 		return unsaved
 	}
-	// A checkpoint may have moved the changes to the disk between the two looks.
+	// A checkpoint, or the replica's removal, may have moved the changes to the disk between the two looks.
 	if saved := y.readDisk(request); saved != nil {
 		return saved
 	}
 	return unsaved
+}
+
+// readReplica returns nil if the replica cannot be asked now.
+func (y *history) readReplica(request *wire.HistoryRequest) *wire.Answer {
+	h := y.host
+	h.mu.RLock()
+	r, closed := h.runners[group.ID(request.Cell)], h.closed
+	h.mu.RUnlock()
+	switch {
+	case closed:
+		return nil
+	case r == nil:
+		return &wire.Answer{Code: wire.Code_COMPACTED}
+	}
+	return askCell(r, func(c *cell.Cell) *wire.Answer { return c.Past(request.Query, int(request.MaxBytes)) })
 }
 
 // readDisk returns nil unless the archive has the next change.

@@ -16,15 +16,20 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-func TestADismissedReplicaRestsBeforeAStaleHeartbeatStartsItAgain(t *testing.T) {
+func newEmptyHost(t *testing.T) *Host {
 	hub, fleet := transporttest.NewHub(), topologytest.Reference(3, 2)
-	defer hub.Close()
+	t.Cleanup(hub.Close)
 	h, err := New(Config{
 		Site: "r0-s0", DataDir: t.TempDir(), MarkDir: t.TempDir(), Network: hub.Join("r0-s0"), Roster: route.NewTable(),
 		Topology: func() *topology.Topology { return fleet }, Retired: func(group.ID) bool { return false },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(t, err)
+	return h
+}
+
+func TestADismissedReplicaRestsBeforeAStaleHeartbeatStartsItAgain(t *testing.T) {
+	h := newEmptyHost(t)
 	defer h.Close()
 	cell := uint64(group.Cell(1, 1))
 	await := func(replicas int, envelope *wire.Envelope) {

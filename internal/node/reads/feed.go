@@ -86,7 +86,8 @@ func (s *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership
 	return failure.Of(context.Cause(ctx))
 }
 
-func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) error {
+func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) (err error) {
+	defer f.server.contain(&err)
 	homes, err := f.open(ctx, request)
 	if err != nil {
 		return err
@@ -206,8 +207,22 @@ func (f *feed) admit(names []string, request *kestrelv1.FeedRequest) (homes []*f
 func (f *feed) start(ctx context.Context, homes []*fedHome) {
 	for _, h := range homes {
 		f.lags.place(h.name, 0)
-		f.running.Go(func() { h.catchUp(ctx) })
+		f.spawn(func() { h.catchUp(ctx) })
 	}
+}
+
+// spawn does part of the feed's work in the background. A panic there ends the feed.
+func (f *feed) spawn(work func()) {
+	contained := func() (err error) {
+		defer f.server.contain(&err)
+		work()
+		return nil
+	}
+	f.running.Go(func() {
+		if err := contained(); err != nil {
+			f.end(err)
+		}
+	})
 }
 
 // report sends a status. It fails if the node can read none of the homes, since another node may.
@@ -228,9 +243,8 @@ func (f *feed) read(kind, home string) *read {
 	return r
 }
 
-// send returns once the batches of some homes have left the node, and gives their memory back.
+// send returns once the batches of some homes have left the node.
 func (f *feed) send(r *read, claim *budget.Claim, batches []*kestrelv1.FeedBatch, homes ...*fedHome) {
-	defer claim.Release()
 	if len(batches) > 0 {
 		if err := r.send(f.stream, &kestrelv1.FeedResponse{Batches: batches}, claim); err != nil {
 			f.end(err)

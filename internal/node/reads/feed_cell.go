@@ -28,7 +28,7 @@ func (f *feed) join(ctx context.Context, cell group.ID, h *fedHome) {
 	others, asking := f.joining[cell]
 	f.joining[cell] = append(others, h)
 	if !asking {
-		f.running.Go(func() { f.keepUp(ctx, cell) })
+		f.spawn(func() { f.keepUp(ctx, cell) })
 	}
 	f.lags.place(h.name, cell)
 }
@@ -93,6 +93,7 @@ func (f *feed) poll(ctx context.Context, cell group.ID, homes []*fedHome) (left 
 		f.start(ctx, homes)
 		return nil, false
 	}
+	defer claim.Release()
 	var batches []*kestrelv1.FeedBatch
 	var strays []*fedHome
 	left = slices.Clone(homes[len(answer.Parts):])

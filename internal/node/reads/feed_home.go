@@ -201,6 +201,7 @@ func (h *fedHome) step(ctx context.Context) (answer found, _ error) {
 	if err != nil {
 		return found{}, err
 	}
+	defer claim.Release()
 	h.least = leastAnswerBytes
 	if answer.More {
 		h.least = leastPageBytes

@@ -70,7 +70,7 @@ func (f *feed) keepListing(ctx context.Context) {
 
 // repeat makes a bounded try in each statusPeriod, in the background, until ctx ends.
 func (f *feed) repeat(ctx context.Context, try func(ctx context.Context, began time.Time)) {
-	f.running.Go(func() {
+	f.spawn(func() {
 		for ctx.Err() == nil {
 			began := time.Now()
 			bounded, cancel := context.WithTimeout(ctx, feedPatience)

@@ -35,6 +35,7 @@ func listQuery(list *wire.ListQuery) route.CellQuery {
 
 // List serves the call of that name in kestrelv1.OwnershipServer.
 func (s *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (response *kestrelv1.ListResponse, err error) {
+	defer s.contain(&err)
 	who := newCaller(ctx)
 	home, err := who.prefixHome(request.Prefix)
 	switch {
@@ -161,6 +162,7 @@ func (s *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, pr
 	var asking sync.WaitGroup
 	for i, prefix := range prefixes {
 		asking.Go(func() {
+			defer s.contain(&errs[i])
 			home, _, _ := strings.Cut(prefix, "/")
 			query := listQuery(&wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values, Waiting: request.Waiting})
 			// A list of one home gives a revision to watch from, which only a home that exists has.

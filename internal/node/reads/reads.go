@@ -84,7 +84,7 @@ func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (ne
 		if err != nil {
 			return nil, failure.New(kestrelv1.Failure_REFUSED, "earlier reads, or answers that have not been read, fill this client's share of the node's memory")
 		}
-		needs, err := ask(r.answerBytes(claim))
+		needs, err := r.server.try(ask, r.answerBytes(claim))
 		if err == nil && needs == 0 {
 			return claim, nil
 		}
@@ -94,6 +94,12 @@ func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (ne
 		// Doubling outruns a value that grows between two tries.
 		least = max(needs, min(2*least, mostAnswerBytes))
 	}
+}
+
+// try returns even from a panic, so that its caller gives the memory back.
+func (s *Server) try(ask func(maxBytes int) (needs int, err error), maxBytes int) (needs int, err error) {
+	defer s.contain(&err)
+	return ask(maxBytes)
 }
 
 // found is a cell's answer.
@@ -124,22 +130,25 @@ func (s *Server) position(ctx context.Context, home string) (found, error) {
 }
 
 func (r *read) record(ctx context.Context, home, key string) (*kestrelv1.Record, *budget.Claim, error) {
-	var answer found
+	var record *kestrelv1.Record
 	claim, err := r.within(ctx, leastAnswerBytes, func(maxBytes int) (needs int, err error) {
 		query := &wire.Query{Kind: &wire.Query_Get{Get: key}, MaxBytes: uint32(maxBytes)}
-		if answer, err = r.server.query(ctx, home, route.CellQuery{Query: query}); err != nil {
+		answer, err := r.server.query(ctx, home, route.CellQuery{Query: query})
+		if err != nil {
 			return 0, err
 		}
-		return int(answer.NeedsBytes), failure.OfCode(answer.Code, answer.Detail, key)
+		if err := failure.OfCode(answer.Code, answer.Detail, key); err != nil || answer.NeedsBytes > 0 {
+			return int(answer.NeedsBytes), err
+		}
+		record = publicRecord(answer.Records[0])
+		return 0, nil
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return publicRecord(answer.Records[0]), claim, nil
+	return record, claim, err
 }
 
 // Get serves the call of that name in kestrelv1.OwnershipServer.
-func (s *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (*kestrelv1.GetResponse, error) {
+func (s *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
+	defer s.contain(&err)
 	who := newCaller(ctx)
 	home, err := who.homeToRead(request.Key)
 	if err != nil {
@@ -171,7 +180,8 @@ func (s *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (*kestr
 
 // StartGet is Get for a stream of operations, which has a budget of its own for results that wait. Unless it
 // returns an error, it calls finish once by the deadline.
-func (s *Server) StartGet(identity auth.Identity, connection, key string, deadline time.Time, finish func(*kestrelv1.Record, error)) error {
+func (s *Server) StartGet(identity auth.Identity, connection, key string, deadline time.Time, finish func(*kestrelv1.Record, error)) (err error) {
+	defer s.contain(&err)
 	who := caller{Identity: identity, name: identity.String(), connection: connection}
 	home, err := who.homeToRead(key)
 	if err != nil {
@@ -204,7 +214,8 @@ func publicRecord(r *wire.Record) *kestrelv1.Record {
 }
 
 // Locate serves the call of that name in kestrelv1.OwnershipServer.
-func (s *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (*kestrelv1.LocateResponse, error) {
+func (s *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (_ *kestrelv1.LocateResponse, err error) {
+	defer s.contain(&err)
 	who := newCaller(ctx)
 	home, err := who.homeToRead(request.Key)
 	if err != nil {

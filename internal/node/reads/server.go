@@ -8,7 +8,10 @@ package reads
 
 import (
 	"context"
+	"log/slog"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
@@ -21,6 +24,7 @@ type Config struct {
 	Network  transport.Network
 	Topology func() *topology.Topology
 	Caller   *route.Caller
+	Logger   *slog.Logger
 	// Codec is the one that the gRPC server uses.
 	Codec *Codec
 	// Leaving ends when the node starts to stop, and ends watches and feeds with it.
@@ -44,11 +48,13 @@ type Server struct {
 	keepers   keepers
 	distances distances
 	company   company
+	panics    rate.Sometimes
 }
 
 // New returns a server, which handles the node's KindHistoryReply messages.
 func New(config Config) *Server {
 	s := &Server{config: config, reads: newShares(config.ReadBytes), watches: newWatches(config.WatchBytes)}
+	s.panics.Interval = time.Minute
 	config.Network.Handle(transport.KindHistoryReply, s.keepers.receive)
 	return s
 }

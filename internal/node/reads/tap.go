@@ -126,24 +126,32 @@ func (s *Server) runTap(ctx context.Context, f *tap, after uint64) {
 	}
 }
 
-func (s *Server) fill(ctx context.Context, f *tap, after uint64) error {
+func (s *Server) fill(ctx context.Context, f *tap, after uint64) (err error) {
+	defer s.contain(&err)
 	for tree, least := s.watches.waiting, leastAnswerBytes; ; {
 		cell, _ := s.config.Caller.Table().Home(f.home)
 		claim, err := tree.Take(ctx, budget.Ask{Path: []string{cell.String(), f.prefix}, Least: int64(least), Most: mostAnswerBytes})
 		if err != nil {
 			return err
 		}
-		answer, err := s.events(ctx, f.home, &wire.WatchQuery{Prefix: f.prefix, After: after}, int(claim.Bytes()), watchWait)
-		if err == nil {
-			f.add(answer.Answer, s.watches.kept)
-		}
-		if claim.Release(); err != nil {
+		answer, err := s.addPage(ctx, f, after, claim)
+		if err != nil {
 			return err
 		}
 		if after, tree, least = answer.Position, s.watches.waiting, leastAnswerBytes; answer.More {
 			tree, least = s.watches.fetching, max(int(answer.NeedsBytes), leastPageBytes)
 		}
 	}
+}
+
+// addPage asks for as much as a claim covers, and gives that back.
+func (s *Server) addPage(ctx context.Context, f *tap, after uint64, claim *budget.Claim) (found, error) {
+	defer claim.Release()
+	answer, err := s.events(ctx, f.home, &wire.WatchQuery{Prefix: f.prefix, After: after}, int(claim.Bytes()), watchWait)
+	if err == nil {
+		f.add(answer.Answer, s.watches.kept)
+	}
+	return answer, err
 }
 
 func publicChanges(events []*wire.Event) []*kestrelv1.Change {
@@ -168,15 +176,20 @@ func (f *tap) add(answer *wire.Answer, kept *budget.Tree) {
 			f.wake(key[:min(length, len(key))])
 		}
 	}
-	if f.head = page.upTo; len(page.changes) == 0 {
-		return
+	if len(page.changes) > 0 {
+		f.keep(page, answer.SizeVT(), kept)
 	}
-	ask := budget.Ask{Path: []string{f.home, f.prefix}, Least: int64(answer.SizeVT() + changeBytes*len(page.changes))}
+	// The head moves last, so that a panic has no watcher skip the page.
+	f.head = page.upTo
+}
+
+func (f *tap) keep(page tapPage, bytes int, kept *budget.Tree) {
+	ask := budget.Ask{Path: []string{f.home, f.prefix}, Least: int64(bytes + changeBytes*len(page.changes))}
 	for page.claim = kept.Try(ask); page.claim == nil && f.pages.Len() > 0; page.claim = kept.Try(ask) {
 		f.dropOldest()
 	}
 	if page.claim == nil {
-		f.floor = f.head
+		f.floor = page.upTo
 	} else {
 		f.pages.PushBack(page)
 	}

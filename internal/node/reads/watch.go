@@ -38,7 +38,8 @@ type watcher struct {
 }
 
 // Watch serves the call of that name in kestrelv1.OwnershipServer.
-func (s *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) error {
+func (s *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) (err error) {
+	defer s.contain(&err)
 	who := newCaller(stream.Context())
 	home, err := who.prefixHome(request.Prefix)
 	if err != nil {
@@ -96,9 +97,7 @@ func (w *watcher) run(ctx context.Context, request *kestrelv1.WatchRequest) erro
 		return err
 	}
 	for {
-		f := w.server.joinTap(w.home, w.prefix, from)
-		err := w.follow(ctx, f)
-		if w.server.leaveTap(f); err != nil {
+		if err := w.follow(ctx, from); err != nil {
 			return err
 		}
 		from = w.after
@@ -107,7 +106,9 @@ func (w *watcher) run(ctx context.Context, request *kestrelv1.WatchRequest) erro
 
 // follow sends changes until the watch fails. It returns nil if the tap has failed at a revision
 // that this watcher is past, so that another tap may serve it.
-func (w *watcher) follow(ctx context.Context, f *tap) error {
+func (w *watcher) follow(ctx context.Context, from uint64) error {
+	f := w.server.joinTap(w.home, w.prefix, from)
+	defer w.server.leaveTap(f)
 	for {
 		var err error
 		switch state, pending := f.look(w); state {
