@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,16 @@ func TestARecoveryWaitsForASilentCellThatNoMapNames(t *testing.T) {
 	require.Contains(t, plan, "home r0-s0 loses ALL its records")
 	require.Contains(t, o.confirm(plan, "cell-1-1", "cell-1-2"), "they may serve a retired cell: r2-s0")
 	o.requireClosed("r0-s0/key")
+}
+
+// This is a known issue. A home may have just moved to the other cell, which would then serve it behind a cut.
+func TestARecoveryIsStillRefusedWhileAnUnrelatedCellIsDown(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1, 1, 1)
+	o.moveToUnmappedCell(group.Cell(2, 1))
+	o.await("a refusal that names only the unrelated cell", func() bool {
+		said, exit := o.Run("admin", "recover-cell", "cell-1-1")
+		require.NotZero(t, exit, said)
+		return exit == 4 && strings.Contains(said, "admin recover-cell cell-1-1 cell-2-1")
+	})
 }

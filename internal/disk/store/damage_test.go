@@ -166,3 +166,17 @@ func TestAPostscriptWaitsForADescriptor(t *testing.T) {
 	require.NoError(t, errors.Join(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual), err))
 	require.NotZero(t, d.end.unattested)
 }
+
+// This is a known issue: the disk is byte for byte one that the write never reached.
+func TestALastWriteThatTurnsIntoZerosStillPassesForAPowerCut(t *testing.T) {
+	d := newDisk(t)
+	d.append(1, 1, 1)
+	d.append(1, 2, 2)
+	path, data := d.lastSegment()
+	at := bytes.Index(data, entryData(1, 2))
+	clear(data[at-at%4096:])
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	saved := d.reopen()
+	require.Equal(t, []string{"1.1"}, logOf(t, saved))
+	require.False(t, saved.BrokenEnd || saved.Disproved)
+}

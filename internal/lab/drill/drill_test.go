@@ -27,6 +27,8 @@ import (
 
 var all = flag.Bool("drills.all", false, "run every drill, not only the quick ones")
 
+var crowded = flag.Bool("drills.crowded", false, "show the known issue that needs four cores to itself, and no more")
+
 var quick = []string{"region-dark", "power-cut"}
 
 func TestDrills(t *testing.T) {
@@ -77,6 +79,20 @@ func TestAFleetWithManyControllersFailsOverAndBack(t *testing.T) {
 	require.InDelta(t, 300, result.Failback.Count, 100)
 	require.EqualValues(t, 6*20, result.Storm.Count)
 	require.Less(t, result.Storm.Max, millis(check.Deadline))
+}
+
+// This is a known issue.
+func TestAHundredControllersASiteStillFailWritesOnCrowdedCores(t *testing.T) {
+	if !*crowded {
+		t.Skip("needs -drills.crowded")
+	}
+	o := Defaults()
+	o.Binary, o.Progress, o.Sites = launchtest.Binary(t), t.Logf, []int{5}
+	o.Workload = load.Workload{Records: 100000, Writes: 2500, ValueBytes: 200, MaxValueBytes: 4096, Controllers: 100, Scattered: 0.5}
+	result, err := Run(t.Context(), regionScenarios[0], o)
+	require.NoError(t, err)
+	t.Log(result.Rows())
+	require.Positive(t, result.WritesFailed)
 }
 
 func TestAnInterruptedDrillLeavesNothing(t *testing.T) {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"io"
 	"testing"
 	"time"
 
@@ -40,4 +41,21 @@ func TestAcquiringAnInheritedRecordRecordsOneGrant(t *testing.T) {
 		}
 	}))
 	require.Equal(t, 1, grants)
+}
+
+// This is a known issue: the checker then says that the other controller owns the record without knowing it.
+func TestAControllerThatOpensAtANeighbourIsStillTakenForThatOnes(t *testing.T) {
+	config := Config{Workload: Workload{Records: 2, Writes: 1, ValueBytes: 32, TTL: 10 * time.Second}, Sites: []int32{0}}
+	sites := launchtest.Start(t, launch.Spec{Sites: []int{2}}).Sites
+	for _, site := range sites {
+		config.Fleet = append(config.Fleet, Site{Name: site.Name, Region: site.Region, Addr: sites[1].Addr, Weight: 1})
+	}
+	l, err := New(config, io.Discard)
+	require.NoError(t, err)
+	defer l.Close()
+	require.NoError(t, l.SetUp(t.Context()))
+	owner := l.controllers[0]
+	found, err := owner.client.Get(t.Context(), l.keys.key(owner.own[0]))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, l.sighting(history.Op{}, found).Controller)
 }

@@ -167,3 +167,23 @@ func TestMembersBringBackNoHostThatHasRetired(t *testing.T) {
 		})
 	}
 }
+
+// This is a known issue. Only the lost disk has heard of the hosts, which were told that they are not enrolled.
+func TestHostsThatJoinACutOffSiteAreStillForgottenWithItsDisk(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 9)})
+		home := s.Sites[8]
+		s.Run(10 * time.Second)
+		if cutOff {
+			home.Side = 1
+		}
+		r := s.newRack("host", 5, home)
+		s.Run(10 * time.Second)
+		r.at, home.Side = nil, 0
+		s.Restart(home)
+		s.Run(40 * time.Second)
+		answer := s.await(t, s.Sites[0].Name, &kestrelv1.SearchRequest{})
+		require.Empty(t, answer.Rows)
+		require.Equal(t, cutOff, len(answer.Missing) == 0)
+	}
+}

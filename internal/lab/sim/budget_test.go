@@ -132,3 +132,15 @@ func TestALongOutageBuysNoPatience(t *testing.T) {
 	})
 	require.Less(t, slowest, 2500*time.Millisecond)
 }
+
+// This is a known issue.
+func TestSyncsOfFiveSecondsStillTakeAFailoverPastTheBound(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		owner, _ := s.owner("C2", limits.MaximumTTL)
+		waiter := s.waiter("B2")
+		s.syncTime, s.steadySyncs = 5*time.Second, true
+		s.runFor(15 * time.Second)
+		owner.die()
+		require.Greater(t, s.await(time.Minute, "the waiter's turn", func() bool { return waiter.holds(key) }), grantWithin)
+	})
+}

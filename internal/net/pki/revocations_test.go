@@ -97,3 +97,19 @@ func TestRevocationsSpreadUnderTheNextAuthority(t *testing.T) {
 	require.False(t, keyring.Trusts(first) || keyring.Trusts(second))
 	require.Equal(t, newest.Encoded, keyring.Revocations().Encoded, "a site that has retired the old authority must accept them")
 }
+
+// This is a known issue. To that site the list looks like a stranger's.
+func TestASiteThatMissedANewAuthorityStillTrustsAKeyThatItRevokes(t *testing.T) {
+	authority, _ := newNode(t)
+	keyring := keyringOf(t, authority)
+	cert, err := authority.Issue(t.TempDir(), auth.Anyone, nil, time.Hour)
+	require.NoError(t, err)
+	proof, err := keyring.prove(cert)
+	require.NoError(t, err)
+	require.NoError(t, authority.AddSuccessor())
+	require.NoError(t, authority.Switch())
+	require.NoError(t, authority.RetirePredecessor())
+	require.NoError(t, authority.Revoke(cert))
+	require.ErrorContains(t, keyring.Learn(keyringOf(t, authority).Revocations().Encoded), "signed by no authority")
+	require.True(t, keyring.Trusts(proof))
+}
