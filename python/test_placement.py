@@ -47,9 +47,9 @@ class PlacementTest(ClusterCase):
         host = kestrel.Host(f"ended{os.getpid()}", "", 0, {"cores_capacity": 2}, labels)
         others = kestrel.reservations._others
 
-        def after_the_end(*terms):
+        def after_the_end(client: kestrel.Client, prefix: str, key: str) -> object:
             session.close()
-            return others(*terms)
+            return others(client, prefix, key)
 
         with mock.patch("kestrel.reservations._others", after_the_end):
             self.assertRaises(kestrel.Refused, kestrel.reserve, self.client, session, host, {"cores": 2})
