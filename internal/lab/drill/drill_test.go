@@ -81,8 +81,8 @@ func TestAFleetWithManyControllersFailsOverAndBack(t *testing.T) {
 	require.Less(t, result.Storm.Max, millis(check.Deadline))
 }
 
-// This is a known issue.
-func TestAHundredControllersASiteStillFailWritesOnCrowdedCores(t *testing.T) {
+// This is a known issue. Either writes fail, or the controllers cannot even get and keep their records.
+func TestAHundredControllersASiteStillFailOnCrowdedCores(t *testing.T) {
 	if !*crowded {
 		t.Skip("needs -drills.crowded")
 	}
@@ -90,7 +90,10 @@ func TestAHundredControllersASiteStillFailWritesOnCrowdedCores(t *testing.T) {
 	o.Binary, o.Progress, o.Sites = launchtest.Binary(t), t.Logf, []int{5}
 	o.Workload = load.Workload{Records: 100000, Writes: 2500, ValueBytes: 200, MaxValueBytes: 4096, Controllers: 100, Scattered: 0.5}
 	result, err := Run(t.Context(), regionScenarios[0], o)
-	require.NoError(t, err)
+	if err != nil {
+		require.Regexp(t, "set up: .*(not granted|other owners had)", err.Error())
+		return
+	}
 	t.Log(result.Rows())
 	require.Positive(t, result.WritesFailed)
 }
