@@ -29,6 +29,8 @@ type claim struct {
 	date    uint64
 	// refused says that the cell has turned it down, and undone that its cancel has left nothing of it.
 	refused, undone bool
+	// undoing is the receipt that the controller keeps while the request is being cancelled.
+	undoing *Receipt
 	// line is set while the claim is queued, and lease once it is granted.
 	line  *lifeline
 	lease *Lease
@@ -72,6 +74,7 @@ const withdrawGrace = time.Second
 func (c *claim) cancel() {
 	s, request := c.session, &kestrelv1.CancelRequest{Key: c.key, RequestId: c.id, Renewal: c.date}
 	s.cancelling[c.id] = struct{}{}
+	c.beginUndoing()
 	go func() {
 		result := s.insist(c.key, func(uint64, bool) *kestrelv1.Operation {
 			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}}
@@ -80,6 +83,9 @@ func (c *claim) cancel() {
 		defer s.unlock()
 		delete(s.cancelling, c.id)
 		c.undone = result != nil && !result.Late
+		if result != nil || s.life.Err() == nil {
+			c.endUndoing()
+		}
 		s.noteReturn(c.key, Fence(result.GetReturnedFence()))
 		c.clear()
 	}()

@@ -62,6 +62,9 @@ type Controller struct {
 	// Asking, if set, is called with an acquire's context before each of its requests, which waits for it. A session that
 	// acts for another program gives that the receipt, for [Client.Cancel] if this process dies. Each replaces the call's last.
 	Asking func(ctx context.Context, receipt Receipt)
+	// Undoing, if set, is called when a request is to be cancelled, before its call returns or asks again. That receipt is needed
+	// until over is true, which never comes if the session ends first. It must neither wait nor use the session or its leases.
+	Undoing func(receipt Receipt, over bool)
 }
 
 // Event is a change to one lease.

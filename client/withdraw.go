@@ -34,6 +34,7 @@ func (l *Lease) Withdraw() {
 	}
 	c := &claim{session: s, key: l.key, id: l.answers.id, date: l.answers.date, concluded: true, withdrawn: true, cleared: make(chan struct{})}
 	l.answers = acquireName{}
+	c.beginUndoing()
 	lot := append([]*Lease{l}, l.companions...)
 	for _, each := range lot {
 		// This keeps the recall from ending in a release, which would leave the record in the session's pool.
@@ -70,6 +71,7 @@ func (c *claim) takeBack(lot []*Lease) (done bool) {
 		l.releaseRecalled()
 	}
 	if len(ended) == 0 {
+		c.endUndoing()
 		return true
 	}
 	s.claims[c.key] = append(s.claims[c.key], c)
@@ -93,8 +95,22 @@ func (w *waiter) announce(key string) {
 	}
 }
 
+// beginUndoing gives the controller a receipt that outlasts the request's call, as its cancel may.
+func (c *claim) beginUndoing() {
+	if s := c.session; s.controller.Undoing != nil && c.undoing == nil {
+		c.undoing = &Receipt{s.token, c.key, c.id, c.date}
+		s.controller.Undoing(*c.undoing, false)
+	}
+}
+
+func (c *claim) endUndoing() {
+	if c.undoing != nil {
+		c.session.controller.Undoing(*c.undoing, true)
+	}
+}
+
 // Cancel undoes an acquire that another process with this identity has left unanswered, given the receipt from
-// [Controller.Asking]. The record then does not pass to that session's pool, or fail back.
+// [Controller.Asking] or [Controller.Undoing]. The record then does not pass to that session's pool, or fail back.
 func (c *Client) Cancel(ctx context.Context, receipt Receipt) error {
 	request := &kestrelv1.CancelRequest{Session: receipt.Session, Key: receipt.Key, RequestId: receipt.Request, Renewal: receipt.Renewal}
 	return c.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {

@@ -198,9 +198,10 @@ func (c *connection) open(r *request) error {
 		Delegates: true, Notify: s.beliefs.notice, Pulse: s.pulse.await,
 	}
 	if r.Revision > 0 {
-		controller.Asking = c.giveReceipt
+		controller.Asking, controller.Undoing = c.giveReceipt, c.tellUndoing
 	}
 	cancelled := c.cancelUnanswered(r.Unanswered)
+	c.awaitCancels(cancelled)
 	opened, err := c.Client.Open(ctx, controller)
 	if err != nil {
 		return err

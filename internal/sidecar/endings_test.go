@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,40 @@ func TestTheNextSidecarCancelsWhatTheLastLeftUnanswered(t *testing.T) {
 	first.event("granted")
 
 	next := connect(t, s.socket).open(object{"name": "waiter", "revision": 1, "unanswered": []string{receipt, "no receipt"}})
+	next.event("cancelled")
+	require.Equal(t, []string{"", ""}, []string{s.record().Owner, s.record().Pool})
+}
+
+func TestAProgramHasAReceiptUntilItsAcquireIsUndone(t *testing.T) {
+	const key = "r0-s0/wanted"
+	cluster := kestreltest.Start(t)
+	s := scene{T: t, Cluster: cluster, key: key}
+	lease, err := s.rival(client.Controller{}).TryAcquire(t.Context(), key)
+	require.NoError(t, err)
+	s.socket, _ = serve(t, cluster.Machine("r0-s0").Client)
+	p := connect(t, s.socket).open(object{"name": "waiter", "pool": "waiters", "ttl_ms": 10_000, "revision": 1})
+	skipTo := func(event string) (m message) {
+		for m.Event != event {
+			m = p.next()
+		}
+		return m
+	}
+
+	waiting := p.send("acquire", object{"key": key, "wait": true})
+	require.Eventually(t, func() bool { return len(s.record().Queue) == 1 }, patience, 10*time.Millisecond)
+	fmt.Fprintf(p.socket, `{"call": "cancel", "id": %d}`+"\n", waiting)
+	_, events := p.answer(waiting)
+	require.Contains(t, events, "undoing ")
+	if !slices.Contains(events, "undone ") {
+		skipTo("undone")
+	}
+	require.NoError(t, lease.Release(t.Context()))
+
+	// The work on a withdrawn grant never finishes, so its cancel is left to the next sidecar.
+	p.take("acquire", object{"key": key})
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
+	receipt := skipTo("undoing").Receipt
+	next := connect(t, s.socket).open(object{"name": "waiter", "revision": 1, "unanswered": []string{receipt}})
 	next.event("cancelled")
 	require.Equal(t, []string{"", ""}, []string{s.record().Owner, s.record().Pool})
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,4 +34,14 @@ func TestNoReceiptFollowsItsCallsAnswer(t *testing.T) {
 	lines := strings.Split(strings.TrimSpace(written.String()), "\n")
 	require.Contains(t, lines[0], "early")
 	require.Contains(t, lines[len(lines)-1], `"id":7`)
+}
+
+func TestCancelsInADeadCellLeaveTimeToOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for timeout, wait := range map[time.Duration]time.Duration{2 * time.Second: time.Second, 14 * time.Second: cancelPatience} {
+			c, began := &connection{Server: &Server{Timeout: timeout}}, time.Now()
+			c.awaitCancels(make(chan struct{}))
+			require.Equal(t, wait, time.Since(began))
+		}
+	})
 }

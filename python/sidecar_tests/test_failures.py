@@ -193,6 +193,16 @@ class FailureTest(QuietTest):
             )
             self.assertFalse(waiting.done())
 
+    def test_a_cancel_that_outlasts_its_call_is_left_to_the_next_sidecar(self) -> None:
+        with StandIn() as car:
+            held(car.open())
+            car.send(event="undoing", receipt="kept")
+            car.send(event="undoing", receipt="forgotten")
+            car.send(event="undone", receipt="forgotten")
+            car.send(id=0)
+            eventually(lambda: len(car.asked("open")) > 1)
+            self.assertEqual(car.asked("open")[1]["unanswered"], ["kept"])
+
     def test_a_close_outlasts_the_timeout_of_other_calls(self) -> None:
         with ThreadPoolExecutor() as threads, StandIn() as car:
             session, car.unanswered = car.open(), {"close", "wait_standby"}

@@ -31,6 +31,8 @@ class Link:
     def __init__(self, connection: Connection, receipts: deque[str]) -> None:
         # Those of the acquires that earlier links have left unanswered, and that no sidecar has cancelled.
         self._receipts = receipts
+        # Those that this link's sidecar has yet to cancel, though their calls may have been answered.
+        self._undoing: set[str] = set()
         self._connection = connection
         self._lock = threading.Lock()
         # A call that is here will be finished, and no other is sent.
@@ -114,6 +116,8 @@ class Link:
             if self._sender:
                 self._sender.join()
             self._connection.close()
+            self._receipts.extend(self._undoing)
+            self._undoing.clear()
             for call in self._calls.copy().values():
                 if call.receipt:
                     self._receipts.append(call.receipt)
@@ -124,6 +128,10 @@ class Link:
         self._unanswered = 0
         if message.get("event") == "asking":
             self._calls[message["call"]].receipt = message["receipt"]
+        elif message.get("event") == "undoing":
+            self._undoing.add(message["receipt"])
+        elif message.get("event") == "undone":
+            self._undoing.discard(message["receipt"])
         elif message.get("event") == "cancelled":
             self._receipts.clear()
         elif "event" in message:

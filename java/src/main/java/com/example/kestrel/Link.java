@@ -4,11 +4,13 @@ import com.example.kestrel.KestrelException.Reason;
 import com.google.gson.JsonObject;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,8 @@ final class Link {
     private final Connection connection;
     /** Those of the acquires that links have left unanswered, and no sidecar has cancelled. It is the reader's. */
     private final List<String> receipts;
+    /** Those that this link's sidecar has yet to cancel, even of answered calls. It is the reader's too. */
+    private final Set<String> undoing = new HashSet<>();
     /** It is made while there is memory for it. */
     private final Threads.Body hangUp = this::hangUp;
 
@@ -145,6 +149,8 @@ final class Link {
             end();
             onEnd.run();
             hangUp();
+            receipts.addAll(undoing);
+            undoing.clear();
             for (Call<?> call : unfinished()) {
                 if (call.receipt != null) {
                     receipts.add(call.receipt);
@@ -160,6 +166,8 @@ final class Link {
         if (message.has("event")) {
             switch (message.get("event").getAsString()) {
                 case "asking" -> find(message.get("call").getAsLong()).receipt = message.get("receipt").getAsString();
+                case "undoing" -> undoing.add(message.get("receipt").getAsString());
+                case "undone" -> undoing.remove(message.get("receipt").getAsString());
                 case "cancelled" -> receipts.clear();
                 default -> onEvent.accept(message);
             }

@@ -137,6 +137,16 @@ final class FailureTest {
     }
 
     @Test
+    void aCancelThatOutlastsItsCallIsLeftToTheNextSidecar(@TempDir Path folder) throws Exception {
+        open(folder);
+        send("{'event': 'undoing', 'receipt': 'kept'}");
+        send("{'event': 'undoing', 'receipt': 'forgotten'}");
+        send("{'event': 'undone', 'receipt': 'forgotten'}");
+        connection.shutdownOutput();
+        assertEquals("[\"kept\"]", answerOpen().get("unanswered").toString());
+    }
+
+    @Test
     void aValueMayComeAheadOfItsGrant(@TempDir Path folder) throws Exception {
         open(folder);
         send("{'event': 'value', 'key': 'home/a', 'fence': 7, 'value': 'NDI='}");
