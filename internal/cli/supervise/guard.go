@@ -73,7 +73,7 @@ func Guard(ordersArgument, outcomesArgument string, keptArguments ...string) err
 		if err != nil {
 			return err
 		}
-		defer kept.Close()
+		defer outlastTies(kept).Close()
 	}
 	from, err := inherit(ordersArgument)
 	if err != nil {

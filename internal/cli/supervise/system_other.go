@@ -34,6 +34,9 @@ func (*census) pause(int) {}
 
 func childFinder(func()) func(parent int) []int { return scanProcesses() }
 
+// outlastTies has nothing to do outside Linux, where a guard is given no file to keep.
+func outlastTies(file *os.File) *os.File { return file }
+
 // tie must stay open for as long as this process lives.
 var tie *os.File
 

@@ -32,6 +32,24 @@ func (t *tie) aim(group int) {
 	}
 }
 
+// outlastTies takes a file over, and returns one that keeps it open. If this process dies, it closes only after the ties.
+// Linux may close a dead process's files in any order, and take its time between two. But this one waits unread in a socket,
+// so its turn comes only once that has closed, behind all the rest.
+func outlastTies(file *os.File) *os.File {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return file
+	}
+	defer unix.Close(ends[0])
+	carrier := os.NewFile(uintptr(ends[1]), "carrier")
+	if unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(int(file.Fd())), nil, 0) != nil {
+		_ = carrier.Close()
+		return file
+	}
+	_ = file.Close()
+	return carrier
+}
+
 // startTied starts a command that leads a process group. It ties that, and from then on the groups that its descendants make.
 func startTied(command *exec.Cmd, _ *os.File, members *census) error {
 	var first tie
