@@ -236,16 +236,7 @@ func (l *Lease) share() {
 // awaitPlacesLeft comes before a lease is released or its record deleted. While a claim that has shared the lease is still
 // in the queue, the cell would grant the record to that.
 func (l *Lease) awaitPlacesLeft(ctx context.Context) error {
-	s := l.session
-	s.mu.Lock()
-	var leaving []*claim
-	for _, c := range s.claims[l.key] {
-		if c.concluded && c.wasQueued && c.lease != l {
-			leaving = append(leaving, c)
-		}
-	}
-	s.unlock()
-	timeout := time.After(s.client.timeout)
+	leaving, timeout := l.placesLeaving(), time.After(l.session.client.timeout)
 	for interrupted := ctx.Done(); len(leaving) > 0; {
 		select {
 		case <-leaving[0].cleared:
@@ -261,6 +252,19 @@ func (l *Lease) awaitPlacesLeft(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// placesLeaving lists the session's claims that are on their way out of the record's queue.
+func (l *Lease) placesLeaving() (leaving []*claim) {
+	s := l.session
+	s.mu.Lock()
+	defer s.unlock()
+	for _, c := range s.claims[l.key] {
+		if c.concluded && c.wasQueued && c.lease != l {
+			leaving = append(leaving, c)
+		}
+	}
+	return leaving
 }
 
 func (c *claim) queueOn(line *lifeline) {

@@ -58,6 +58,8 @@ type Lease struct {
 	value   []byte
 	version uint64
 	writes  pipeline.Chain[request]
+	// writeTurn is that of the last write which has started.
+	writeTurn uint64
 	// whenIdle runs once there are no unfinished writes.
 	whenIdle func()
 	// departure is the release or handoff that has ended the lease, if one has.

@@ -197,3 +197,32 @@ func TestADeleteEndsEveryCallThatNeedsTheRecord(t *testing.T) {
 		}
 	})
 }
+
+func TestABegunDeleteThatWaitsNeverFollowsALaterWrite(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		play(t, client.Controller{Pool: "p"}, []string{"a:1"}, func(s *scene) {
+			first, second := s.wait(false), s.wait(true)
+			s.a.push(at(1, 10, 1), first.grantEvent(7))
+			s.is(<-first.outcome, nil)
+			s.is(<-second.outcome, nil)
+			s.told(client.Granted)
+			cancel := s.cancelOf(second.request)
+
+			await := s.session.BeginWrite(s.Context(), client.Mutation{Lease: first.lease, Delete: true})
+			deleted := start(func() error { _, err := await(); return err })
+			s.a.expectNothing()
+			if !overtaken {
+				cancel.succeed()
+				s.a.next().succeed(1)
+				s.is(<-deleted, nil)
+				return
+			}
+			put := start(func() error { _, err := first.lease.Put(s.Context(), []byte("later")); return err })
+			s.a.next().succeed(1)
+			s.is(<-put, nil)
+			cancel.succeed()
+			s.a.expectNothing()
+			s.is(<-deleted, client.ErrRefused)
+		})
+	}
+}

@@ -94,7 +94,7 @@ func (c muteConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// call makes a public call with some valid arguments, and takes the first item if it yields any.
+// call makes a public call with some valid arguments, and awaits its outcome, or the first item if it yields any.
 func (s *scene) call(method reflect.Value, lease *client.Lease) {
 	samples := []any{
 		"home/other", []byte("value"), client.Fence(7), oneCore, s.hostOfOneCore("free"), client.Controller{Name: "other"},
@@ -113,7 +113,11 @@ func (s *scene) call(method reflect.Value, lease *client.Lease) {
 	if method.Type().IsVariadic() {
 		invoke = method.CallSlice
 	}
-	if result := invoke(args)[0]; result.Kind() == reflect.Func {
+	switch result := invoke(args)[0]; {
+	case result.Kind() != reflect.Func:
+	case result.Type().NumIn() == 0:
+		result.Call(nil)
+	default:
 		for range result.Seq2() {
 			break
 		}

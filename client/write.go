@@ -41,8 +41,40 @@ func (l *Lease) Delete(ctx context.Context, options ...WriteOption) error {
 // Write changes records of one home, all or none, and returns their new versions. Otherwise it is
 // like [Lease.Put].
 func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint64, err error) {
+	return s.write(ctx, 0, batch)
+}
+
+// BeginWrite is like [Session.Write], but returns at once, with a function that must be called and waits for the outcome.
+// The batch never applies after a later write of its leases. So a delete that has to wait until the session has left its
+// record's queue is refused if such a write comes meanwhile. Do not change the batch until its outcome.
+func (s *Session) BeginWrite(ctx context.Context, batch ...Mutation) (await func() (versions []uint64, err error)) {
+	if slices.ContainsFunc(batch, func(m Mutation) bool { return m.Delete && m.Lease != nil && len(m.Lease.placesLeaving()) > 0 }) {
+		turn := s.writeTurns.Add(1)
+		return func() ([]uint64, error) { return s.write(ctx, turn, batch) }
+	}
+	w, ended := newWrite(0, batch)
+	err := checkSending(ctx)
+	if err == nil {
+		err = s.startWrite(ctx, w)
+	}
+	return func() ([]uint64, error) {
+		if err != nil {
+			return nil, err
+		}
+		return w.await(ctx, ended)
+	}
+}
+
+func checkSending(ctx context.Context) error {
 	if ctx.Err() != nil && (!endedByLease(ctx) || errors.Is(context.Cause(ctx), ErrDoubt)) {
-		return nil, failf(ErrRefused, "the write was not sent: %v", context.Cause(ctx))
+		return failf(ErrRefused, "the write was not sent: %v", context.Cause(ctx))
+	}
+	return nil
+}
+
+func (s *Session) write(ctx context.Context, turn uint64, batch []Mutation) (versions []uint64, err error) {
+	if err := checkSending(ctx); err != nil {
+		return nil, err
 	}
 	if slices.ContainsFunc(batch, func(m Mutation) bool { return m.Delete }) {
 		// The wait for the queue and the write share one timeout.
@@ -57,12 +89,23 @@ func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint
 			}
 		}
 	}
-	ended := make(chan struct{})
-	w := &write{done: func(uint64, error) { close(ended) }}
-	w.mutations = append(w.firstMutation[:0], batch...)
+	w, ended := newWrite(turn, batch)
 	if err := s.startWrite(ctx, w); err != nil {
 		return nil, err
 	}
+	return w.await(ctx, ended)
+}
+
+// newWrite also returns a channel that is closed when the write has its outcome.
+func newWrite(turn uint64, batch []Mutation) (*write, <-chan struct{}) {
+	ended := make(chan struct{})
+	w := &write{turn: turn, done: func(uint64, error) { close(ended) }}
+	w.mutations = append(w.firstMutation[:0], batch...)
+	return w, ended
+}
+
+func (w *write) await(ctx context.Context, ended <-chan struct{}) (versions []uint64, err error) {
+	s := w.session
 	select {
 	case <-ended:
 		return w.versions, w.err
@@ -109,6 +152,8 @@ type write struct {
 	session   *Session
 	mutations []Mutation
 	id        uint64
+	// turn is its place in the order of the session's writes. If zero, it takes the next as it starts.
+	turn uint64
 	// done runs once versions and err are set and the session's lock is free. next is the write after it.
 	done     func(firstVersion uint64, err error)
 	versions []uint64
@@ -144,9 +189,15 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 
 	s.mu.Lock()
 	defer s.unlock()
+	if w.turn == 0 {
+		w.turn = s.writeTurns.Add(1)
+	}
 	for _, m := range batch {
 		if m.Lease.ended != nil {
 			return m.Lease.over()
+		}
+		if m.Lease.writeTurn > w.turn {
+			return failf(ErrRefused, "a later write of %q has come first", m.Lease.key)
 		}
 	}
 	if s.life.Err() != nil {
@@ -156,6 +207,7 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 		return errBacklog
 	}
 	for _, m := range batch {
+		m.Lease.writeTurn = w.turn
 		w.Places = append(w.Places, pipeline.Place[request]{Chain: &m.Lease.writes})
 	}
 	s.submit(&w.operation, now)

@@ -111,14 +111,16 @@ func (c *connection) begin(r *request) error {
 	if call := clientCalls[r.Call]; call != nil {
 		return c.start(r, func(ctx context.Context) (any, error) { return call(c, ctx, r) })
 	}
-	call, step := sessionCalls[r.Call], sessionSteps[r.Call]
+	call, ordered, step := sessionCalls[r.Call], orderedCalls[r.Call], sessionSteps[r.Call]
 	switch {
-	case call == nil && step == nil:
+	case call == nil && ordered == nil && step == nil:
 		return invalidf("there is no call %q", r.Call)
 	case s == nil:
 		return fmt.Errorf("%w: %q needs a session: call \"open\" first", client.ErrRefused, r.Call)
 	case step != nil:
 		return step(s, r)
+	case ordered != nil:
+		return c.startInOrder(r, func(ctx context.Context) func() (any, error) { return ordered(s, ctx, r) })
 	}
 	return c.start(r, func(ctx context.Context) (any, error) {
 		result, err := call(s, context.WithValue(ctx, callKey{}, r.ID), r)
@@ -128,21 +130,37 @@ func (c *connection) begin(r *request) error {
 }
 
 func (c *connection) start(r *request, call func(context.Context) (any, error)) error {
+	return c.startInOrder(r, func(ctx context.Context) func() (any, error) {
+		return func() (any, error) { return call(ctx) }
+	})
+}
+
+// admit makes room for a call.
+func (c *connection) admit(r *request) (context.Context, *runningCall, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.running[r.ID] != nil {
-		return invalidf("call %d is still running", r.ID)
+		return nil, nil, invalidf("call %d is still running", r.ID)
 	}
 	if len(c.running) >= mostCalls {
-		return fmt.Errorf("%w: the connection has %d calls unanswered", client.ErrRefused, mostCalls)
+		return nil, nil, fmt.Errorf("%w: the connection has %d calls unanswered", client.ErrRefused, mostCalls)
 	}
 	ctx, cancel := c.bound(r)
-	running := &runningCall{cancel: cancel}
-	c.running[r.ID] = running
+	c.running[r.ID] = &runningCall{cancel: cancel}
+	return ctx, c.running[r.ID], nil
+}
+
+// startInOrder calls begin before the next request is read, and what that returns in a goroutine.
+func (c *connection) startInOrder(r *request, begin func(context.Context) (await func() (any, error))) error {
+	ctx, running, err := c.admit(r)
+	if err != nil {
+		return err
+	}
+	await := begin(ctx)
 	c.calls.Go(func() {
-		result, err := call(ctx)
+		result, err := await()
 		// This comes before the lock, so that no receipt follows the answer.
-		cancel()
+		running.cancel()
 		c.mu.Lock()
 		delete(c.running, r.ID)
 		c.mu.Unlock()

@@ -38,6 +38,7 @@ func TestProtocol(t *testing.T) {
 		"late-reading":   aLateReadingShortensTheDeadline,
 		"recall":         aRecalledLeaseWaitsForTheProgram,
 		"ordered-writes": pipelinedWritesApplyInOrder,
+		"ordered-batch":  batchesAndPutsApplyInOrder,
 		"handoff":        aHandoffEndsItsBundleBeforeItsAnswer,
 		"inherit":        aBundleComesInOneEvent,
 		"cancel":         aCancelLeavesTheQueue,
@@ -166,6 +167,17 @@ func pipelinedWritesApplyInOrder(s scene) {
 	p.must("release", lease.with(object{}))
 	record := s.record()
 	require.Equal(s, []any{"500", ""}, []any{string(record.Value), record.Owner})
+}
+
+func batchesAndPutsApplyInOrder(s scene) {
+	p := s.program(10 * time.Second)
+	lease := p.take("acquire", object{"key": s.key})[0]
+	for version := 0; version < 200; version += 2 {
+		p.send("write", object{"mutations": []object{lease.with(object{"value": fmt.Append(nil, version+1), "if_version": version})}})
+		p.send("put", lease.with(object{"value": fmt.Append(nil, version+2), "if_version": version + 1}))
+	}
+	p.must("release", lease.with(object{}))
+	require.Equal(s, "200", string(s.record().Value))
 }
 
 func aHandoffEndsItsBundleBeforeItsAnswer(s scene) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,11 @@ var sessionSteps = map[string]func(*session, *request) error{
 	"put":      (*session).put,
 }
 
+// orderedCalls begin in that order too, and then run side by side.
+var orderedCalls = map[string]func(*session, context.Context, *request) (await func() (any, error)){
+	"write": (*session).beginWrite,
+}
+
 // sessionCalls run side by side.
 var sessionCalls = map[string]func(*session, context.Context, *request) (any, error){
 	"acquire":         (*session).acquire,
@@ -43,7 +49,6 @@ var sessionCalls = map[string]func(*session, context.Context, *request) (any, er
 	"request":         (*session).request,
 	"place":           (*session).place,
 	"reserve":         (*session).reserve,
-	"write":           (*session).write,
 	"release":         (*session).release,
 	"handoff":         (*session).handoff,
 	"prepare_handoff": (*session).prepareHandoff,
@@ -121,20 +126,33 @@ func (s *session) granted(lease *client.Lease, err error) (any, error) {
 	return s.beliefs.acquired(lease), nil
 }
 
-func (s *session) write(ctx context.Context, r *request) (any, error) {
+// beginWrite gives a batch its place among its leases' writes, and never waits. A program may have given up on
+// the batch while it was in the socket, and made a later write that it must not undo.
+func (s *session) beginWrite(ctx context.Context, r *request) (await func() (any, error)) {
 	var batch []client.Mutation
+	var deleted []*belief
 	for _, m := range r.Mutations {
 		b, err := s.beliefs.find(m.leaseName)
 		if err != nil {
-			return nil, err
+			return func() (any, error) { return nil, err }
 		}
 		if m.Delete {
-			settle := s.beliefs.leave(b)
-			defer settle()
+			deleted = append(deleted, b)
 		}
 		batch = append(batch, client.Mutation{Lease: b.lease, Value: m.Value, Delete: m.Delete, IfVersion: m.IfVersion})
 	}
-	return s.Write(ctx, batch...)
+	var settlings []func()
+	for _, b := range deleted {
+		settlings = append(settlings, s.beliefs.leave(b))
+	}
+	awaitWrite := s.BeginWrite(ctx, batch...)
+	return func() (any, error) {
+		versions, err := awaitWrite()
+		for _, settle := range slices.Backward(settlings) {
+			settle()
+		}
+		return versions, err
+	}
 }
 
 func (s *session) release(ctx context.Context, r *request) (any, error) {
