@@ -146,11 +146,8 @@ func (s *State) returnedTo(id SessionID, r *record) uint64 {
 	return uint64(r.fence)
 }
 
-// undo takes back what an acquire did to a record, even if its lease has ended since. Its caller
-// was told that it failed, so neither failback nor the pool may bring the record to it. The result
-// says that the acquire's own lease has yet to be ended.
-func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool) {
-	// A later grant must not put this acquire's origin back.
+// forgetOrigin keeps the undoing of a later grant from putting a cancelled acquire's origin back.
+func (s *State) forgetOrigin(r *record, acquire uint64) {
 	for _, kept := range []**wire.Before{&r.before, &r.unheard} {
 		if (*kept).GetAcquired() == acquire {
 			*kept = detached(*kept)
@@ -158,10 +155,21 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 			s.unsaved.record(r)
 		}
 	}
+}
+
+// undo takes back what an acquire did to a record, even if its lease has ended since. Its caller
+// was told that it failed, so neither failback nor the pool may bring the record to it. The result
+// says that the acquire's own lease has yet to be ended.
+func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool) {
+	s.forgetOrigin(r, acquire)
 	if r.originAcquire() != acquire || r.owner.acquire == acquire && r.owner.id != caller {
 		return false
 	}
-	if s.settle(r); r.originAcquire() != acquire {
+	if s.settle(r); s.has(unheardGrants) {
+		// The record may just have passed to a waiter, whose grant has noted the origin anew.
+		s.forgetOrigin(r, acquire)
+	}
+	if r.originAcquire() != acquire {
 		return false
 	}
 	granted = r.owner.acquire == acquire

@@ -245,3 +245,15 @@ func TestACancelStopsTheCopyOfItsAcquireThatAnotherNodeStillHas(t *testing.T) {
 	c.expect(wire.Code_CANCELLED, late)
 	require.Empty(t, c.read("h/1").Owner)
 }
+
+func TestACancelBetweenAnExpiryAndItsDealLeavesNoFailback(t *testing.T) {
+	c, failed := newCell(t), inPool("tools", acquire(1, "h/1"))
+	c.ok(failed)
+	require.NotEmpty(t, c.records["h/1"].origin)
+	c.expect(wire.Code_QUEUED, acquire(2, "h/1"))
+	c.command(&wire.Command{Expire: c.expiry(1)})
+	c.ok(cancel(1, "h/1", failed.Id))
+	require.Equal(t, "c@site", c.read("h/1").Owner)
+	c.expires(2)
+	require.Empty(t, c.records["h/1"].origin)
+}
