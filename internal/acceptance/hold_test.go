@@ -63,9 +63,21 @@ func (u user) words(path string) []string {
 	return strings.Fields(string(text))
 }
 
+// isKilled reports whether a process has had SIGKILL. It shows as running until it gets a processor to die on, but takes no further step.
+func isKilled(process *system.Process) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.Pid))
+	_, rest, _ := strings.Cut(string(status), "\nShdPnd:")
+	var pending uint64
+	_, _ = fmt.Sscanf(rest, "%x", &pending)
+	return pending&(1<<(syscall.SIGKILL-1)) != 0
+}
+
 // working counts the workers that are neither gone nor, if that is enough, paused.
 func (c crew) working(pausedWillDo bool) (count int) {
 	for _, worker := range c.workers {
+		if isKilled(worker) {
+			continue
+		}
 		status, err := worker.Status()
 		// A shell that waits in vfork for a paused child shows as blocked.
 		paused := err == nil && (status[0] == system.Stop || status[0] == system.Blocked)

@@ -6,3 +6,6 @@
 - **Fix:** the guard keeps the presence unread in a socket of its own. Linux comes to it only after that socket, and so after all the guard's other files.
 - **Cost:** none.
 - **Test:** `TestAKilledGuardLetsGoOfWhatItKeepsAfterAllItsOtherFiles`.
+
+That was not why the test failed. In 300 trials under load it failed 10 times after the fix, and each time the worker had SIGKILL pending and was waiting for a processor to die on.
+The test now counts no such worker. It waits no longer than before, and any other still fails it.
