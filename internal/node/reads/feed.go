@@ -22,12 +22,12 @@ import (
 )
 
 // A feed keeps nothing for its consumer: it reads the next page once the last one has left. Each home first catches up by
-// itself (feed_home.go). It then joins the others of its cell, for all of which one query asks (feed_cell.go).
+// itself (feed_home.go), in its turn (feed_turns.go). It then joins the others of its cell, for all of which one query asks (feed_cell.go).
 // Its status rests on proofs that each home has been sent to its end (feed_lag.go), and that no home is missing (feed_listing.go).
 const (
 	// statusPeriod is how often a feed says how it stands, and looks for new homes.
 	statusPeriod = 500 * time.Millisecond
-	// fedHomeBytes is about what a home costs a feed while it catches up.
+	// fedHomeBytes is about what a home costs a feed outside its turn.
 	fedHomeBytes = 4 << 10
 )
 
@@ -46,6 +46,7 @@ type feed struct {
 	forBackup  bool
 	lags       *lags
 	listing    listing
+	turns      turns
 	// readsRelabelled is the consumer's word. Those of 0.6.0 ignore relabellings, and yet save the positions after them.
 	readsRelabelled bool
 	// homes, and how many of the root's have been looked at, belong to the call's goroutine.
@@ -201,14 +202,6 @@ func (f *feed) admit(names []string, request *kestrelv1.FeedRequest) (homes []*f
 		homes = append(homes, h)
 	}
 	return homes, nil
-}
-
-// start has homes catch up by themselves.
-func (f *feed) start(ctx context.Context, homes []*fedHome) {
-	for _, h := range homes {
-		f.lags.place(h.name, 0)
-		f.spawn(func() { h.catchUp(ctx) })
-	}
 }
 
 // spawn does part of the feed's work in the background. A panic there ends the feed.

@@ -87,23 +87,21 @@ func (h *fedHome) takeRegion() (region string) {
 
 func (h *fedHome) owesRegion() bool { return h.feed.forBackup && h.cell != h.toldCell }
 
-// catchUp sends the home's snapshot and past, and then passes the home to its cell's query. A cell that is down holds up only its own homes.
-func (h *fedHome) catchUp(ctx context.Context) {
-	for {
-		cell, err := h.tryCatchUp(ctx)
-		if err == nil {
-			h.feed.join(ctx, cell, h)
-			return
-		}
-		if reason := failure.Of(err).Detail.Reason; reason != kestrelv1.Failure_REFUSED && reason != kestrelv1.Failure_UNKNOWN {
-			h.feed.end(err)
-			return
-		}
-		h.feed.lags.noteTry(h.name, err)
-		if !sleep.For(ctx, feedRetry) {
-			return
-		}
+// catchUp sends the home's snapshot and past, and then passes the home to its cell's query. If it returns an obstacle,
+// it has paused, and should be called again.
+func (h *fedHome) catchUp(ctx context.Context) (obstacle error) {
+	cell, err := h.tryCatchUp(ctx)
+	if err == nil {
+		h.feed.join(ctx, cell, h)
+		return nil
 	}
+	if reason := failure.Of(err).Detail.Reason; reason != kestrelv1.Failure_REFUSED && reason != kestrelv1.Failure_UNKNOWN {
+		h.feed.end(err)
+		return nil
+	}
+	h.feed.lags.noteTry(h.name, err)
+	sleep.For(ctx, feedRetry)
+	return err
 }
 
 func (h *fedHome) tryCatchUp(ctx context.Context) (group.ID, error) {
