@@ -67,6 +67,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Cost
 
 - [What a write costs](cpu-per-write.md): the first profiles.
+- [What the fixes of 0.7.0 cost](cost-of-0.7.0.md): three workloads in turn with 0.6.0.
 - [What the calm costs, and what starves](calm-cost.md): mostly what did not help.
 - [Writes on the leader's beat](write-beat.md): fewer wake-ups on a busy machine.
 - [Trying to halve the calm](halving-the-calm.md): where the rest goes, and huge pages.
