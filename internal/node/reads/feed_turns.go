@@ -69,9 +69,18 @@ func (t *turns) end(cell group.ID, failed bool) (affected []*fedHome) {
 func (f *feed) start(ctx context.Context, homes []*fedHome) {
 	cells := map[group.ID]bool{}
 	for _, h := range homes {
+		f.lags.place(h.name, 0)
+		if h.fromNow {
+			// It begins where it is first read, so it would miss what is written while it waits.
+			f.spawn(func() {
+				if h.catchUp(ctx) != nil && ctx.Err() == nil {
+					f.start(ctx, []*fedHome{h})
+				}
+			})
+			continue
+		}
 		cell, _ := f.server.config.Caller.Table().Home(h.name)
 		cells[cell] = true
-		f.lags.place(h.name, 0)
 		f.turns.await(cell, h)
 	}
 	for cell := range cells {
