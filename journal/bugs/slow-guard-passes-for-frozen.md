@@ -10,5 +10,12 @@
 **Wrong guess:** a race at the program's end. `hold` prints "released" after any end of the guard.
 **Failed attempt:** lookouts that paused the program again at each look still let the guard die. Probably their garbage started a collection, which waits for a held thread.
 
+**The fix had two bugs,** which an independent model-run test found.
+
+- A lookout paused the program once and stopped the timer. With `hold` killed and the stepping thread held, one SIGCONT then let the program run beside its heir (`runtimes/lookouts-pause-is-undone`).
+  Lookouts now pause it at each look, put the timer off by only 0.5 s, and not at all once `hold` has died (`TestLookoutsPutOffNoDeathOnceTheHolderHasDied`). That takes up the failed attempt above: a guard that dies is the lesser harm.
+  While that thread is held, a stranger's SIGCONT still wakes the program until the next look.
+- A filter of system calls that kills for `sched_setaffinity` ended every guard (`runtimes/syscall-filter-kills-guard`). Under any filter, lookouts now choose no processor.
+
 **What is left.** The guard still dies if no thread of it runs until the lease's end, or if a collection waits that long for one.
 A second process whose death makes the kernel pause the program would kill nothing. It was not built, since every search of the family would have to spare it.

@@ -204,22 +204,25 @@ func (g *guard) keepTime() {
 }
 
 // standIn keeps time on a lookout's thread, so that a guard which is only slow does not pass for a frozen one.
+// It cannot pin the program, so it pauses that at each look, and puts off the guard's death only until the next is overdue.
 func (g *guard) standIn() {
 	if !g.exposed.Load() {
 		return
 	}
-	switch left := g.orders.latest().Until - haltLead - now(); {
-	case left > 0:
-		g.setDeath(left)
-	case g.starting.Load():
-		// To pause a process before its exec would hold up its start for good.
-	default:
+	left := g.orders.latest().Until - haltLead - now()
+	if left <= 0 {
+		if g.starting.Load() {
+			// To pause a process before its exec would hold up its start for good.
+			return
+		}
 		g.census.pause(0)
-		g.exposed.Store(false)
 		select {
 		case g.leftPaused <- resumeSignal:
 		default:
 		}
+	}
+	if !g.orders.orphaned.Load() {
+		g.setDeath(left)
 	}
 	if !g.exposed.Load() {
 		g.dieAfter(0)

@@ -18,7 +18,10 @@ const (
 // whatever thread is on them. So each lookout keeps to a processor of its own, and sleeps in the kernel, not by Go's shared timers.
 func postLookouts(look func()) {
 	var allowed unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &allowed)
+	// A filter of system calls may kill a process that chooses its processors.
+	if filtered, _ := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); filtered <= 0 {
+		_ = unix.SchedGetaffinity(0, &allowed)
+	}
 	var processors []int
 	for cpu := 0; len(processors) < allowed.Count(); cpu++ {
 		if allowed.IsSet(cpu) {

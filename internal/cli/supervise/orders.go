@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,15 +34,17 @@ type order struct {
 // mailbox merges the holder's orders, so that none waits behind stale ones, however slow its steps are.
 type mailbox struct {
 	// arrived tells of orders, and is closed when the holder has died.
-	arrived chan struct{}
-	mu      sync.Mutex
-	merged  order
+	arrived  chan struct{}
+	orphaned atomic.Bool
+	mu       sync.Mutex
+	merged   order
 }
 
 func readOrders(from io.Reader) *mailbox {
 	m := &mailbox{arrived: make(chan struct{}, 1)}
 	go func() {
 		defer close(m.arrived)
+		defer m.orphaned.Store(true)
 		for decoder := gob.NewDecoder(from); ; {
 			var o order
 			if decoder.Decode(&o) != nil {
