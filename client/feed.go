@@ -81,7 +81,7 @@ func FromNow() FeedOption { return func(f *feed) { f.request.FromNow = true } }
 // batches on, and must judge for itself whether they are current where they arrive.
 func EveryStatus() FeedOption { return func(f *feed) { f.everyStatus = true } }
 
-// ForBackup has [FeedBatch.Message] give all that a restore needs.
+// ForBackup has [FeedBatch.Message] give all that a restore needs. With [FromNow], a home may then begin late, at its [FeedSynced].
 func ForBackup() FeedOption { return func(f *feed) { f.request.ForBackup = true } }
 
 // Feed yields a snapshot of the records under a prefix and then every change to them, once, in whole batches, and in order

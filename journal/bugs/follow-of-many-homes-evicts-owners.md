@@ -7,7 +7,9 @@
 - **Fix:** 1,024 of a feed's homes catch up at once, and the rest wait without a goroutine. Each cell may have 20 beyond that, so a dead one holds up no other. Homes that wait for a cell that fails count as unreachable.
   Side by side, the old build lost a lease at 356 MiB, and the new one none at 199 MiB.
 - **Cost:** on a crowded machine the follower was current after 60 to 70 s, where the old build took under 40 s. Feeds of up to 1,024 homes run as before.
+  Beside a dead cell of thousands of homes, other cells' writes reached a feed up to 8.9 s late, and before the fix 3.5 s, in one run each.
 - **That broke `from_now`,** as an independent model-run test found. A home begins where it is first read, so one that waited missed the writes of those seconds: 8 of 12, with 12,803 homes.
   Such homes now take no turn, as before, and began within 0.6 s (`backups/from-now-feed-of-many-homes-skips-writes`).
-- **Left:** so a feed with `from_now` still costs 15 KiB a home as it starts. A feed is not charged for homes that are added after it began.
+  That alone brought the first bug back, since `backup --follow` starts with such a feed. Its homes do wait: it takes the backup only once they have begun.
+- **Left:** so any other feed with `from_now` still costs 15 KiB a home as it starts. A feed is not charged for homes that are added after it began.
 - **Tests:** `TestOnlySomeHomesCatchUpAtOnceAndADeadCellHoldsUpNoOther`, and the case `backups/follow-of-many-homes-evicts-owners`. That now goes on watching until the follower is current.

@@ -70,8 +70,8 @@ func (f *feed) start(ctx context.Context, homes []*fedHome) {
 	cells := map[group.ID]bool{}
 	for _, h := range homes {
 		f.lags.place(h.name, 0)
-		if h.fromNow {
-			// It begins where it is first read, so it would miss what is written while it waits.
+		if h.fromNow && !f.forBackup {
+			// It begins where it is first read, so it would miss what is written while it waits. A backup is taken only after that.
 			f.spawn(func() {
 				if h.catchUp(ctx) != nil && ctx.Err() == nil {
 					f.start(ctx, []*fedHome{h})
