@@ -82,3 +82,25 @@ Tests that had failed on full cores were run again beside copies of themselves. 
 | The drill `search-pauses` | 2, 2 | Refused searches before any fault in 13 of 24 |
 
 The cases' checker took a handoff for misdirected if its addressee had just opened again at a neighbour, and was listed there. It now knows each controller's own site too.
+
+## The last checks
+
+These ran on a virtual machine whose host withheld 40 to 85% of the processor time, beside other tests. So a missed time says little. Each was an independent model-run test of `17e87c6e`.
+
+| Check | Result |
+|---|---|
+| `audit-0.6.0` and `audit-0.5.0` | Every promise held |
+| `audit-0.4.0` | Failed `rejoins` and `search-settles`, while its clients stalled for up to 1.8 s. No rule of safety broke |
+| `audit-0.3.0` | Failed `keeps-serving` twice, with that release's library. It fits [a known issue](bugs/unretried-write-stalls-lease.md). No rule of safety broke |
+| Six checked upgrades under load from 0.4.0 to 0.6.0, and the disks and backups of all four releases | No loss seen |
+| A rolling upgrade from 0.6.0, its rollback and its finish | 16,030 writes, with no failure, doubt or move |
+| 77 rounds of compound faults | 166,000 saved writes, none lost. The longest wait was 12.5 s |
+| `checked-promises` | Its judge rejects a handoff to a controller that opened at a neighbour, which 0.7.0 allows. Seed 7103 had an untraced eviction, and in 7105 the fleet collapsed and gave no verdict |
+
+Leads that nobody has traced:
+
+- A dead owner took 10.4 s to replace while its region was stopping, where the manual says 6 s.
+- In `audit-feeds` on crowded cores, an heir's first write was saved 16.9 s after a cut.
+- An injected `ENOSPC` on removing a spare log file stops the node.
+- In a fuzzer, two pools that share a bundle's label swapped a record, and two cancelled acquires in a row left the wrong pool.
+- A restore that is repeated after `recover-cell` may refill a home that clients have emptied.
