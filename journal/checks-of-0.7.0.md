@@ -97,6 +97,17 @@ These ran on a virtual machine whose host withheld 40 to 85% of the processor ti
 | 77 rounds of compound faults | 166,000 saved writes, none lost. The longest wait was 12.5 s |
 | `checked-promises` | Its judge rejects a handoff to a controller that opened at a neighbour, which 0.7.0 allows. Seed 7103 had an untraced eviction, and in 7105 the fleet collapsed and gave no verdict |
 
+After the last fix (`39848767`) the host withheld little, and these ran once each.
+
+| Check | Result |
+|---|---|
+| `audit-0.3.0` to `audit-0.6.0` | Every promise held in all four |
+| `go test ./...` on two cores | Passed, in 21 minutes |
+| `checked-history` and `checked-catch-up`, by an independent model-run test | No breach |
+| `checked-promises`, by the same, eight runs with 140,000 saved writes | No breach in five. Three had only the judge's false alarm about handoffs, which is not mended. The longest failover took 13.1 s |
+
+That judge also reports lost writes falsely if its witness's feed ends early, which would explain the flags of the collapsed run. Neither that collapse nor the eviction came again in three runs each.
+
 Leads that nobody has traced:
 
 - A dead owner took 10.4 s to replace while its region was stopping, where the manual says 6 s.
