@@ -220,7 +220,7 @@ func (r *run) fleet() (spec launch.Spec, err error) {
 		trips = near
 	}
 	r.say("fleet %v, spread %s, round trips %v", spec.Sites, spread, trips[0])
-	if r.network, err = testnet.New(trips); err != nil {
+	if r.network, err = testnet.NewSmall(trips); err != nil {
 		return spec, err
 	}
 	spec.RoundTrips, r.trips = trips, trips

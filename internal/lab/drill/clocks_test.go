@@ -50,6 +50,8 @@ func TestWallClocksStep(t *testing.T) {
 	if !*all {
 		t.Skip("needs -drills.all")
 	}
+	// The build takes every core, so it comes before the drills.
+	binary := buildWithSteppingClock(t)
 	t.Parallel()
 	scenario := Scenario{
 		Tune:   clockScenarios[0].Tune,
@@ -65,8 +67,8 @@ func TestWallClocksStep(t *testing.T) {
 		Victims: (*layout).firstLeader,
 	}
 	o := scenario.Defaults()
-	o.Binary, o.Progress, o.Calm = buildWithSteppingClock(t), t.Logf, 105*time.Second
-	result, err := Run(t.Context(), scenario, o)
+	o.Binary, o.Progress, o.Calm = binary, t.Logf, 105*time.Second
+	result, err := runInTurn(t, scenario, o)
 	require.NoError(t, err)
 	var text strings.Builder
 	require.NoError(t, result.Print(&text))

@@ -48,7 +48,7 @@ func TestDrills(t *testing.T) {
 				o.FaultFor = 3 * time.Second
 			}
 			o.Workload.Creates = max(o.Workload.Creates, 5)
-			result, err := Run(t.Context(), scenario, o)
+			result, err := runInTurn(t, scenario, o)
 			if errors.Is(err, ErrNeedsNetwork) || errors.Is(err, ErrNeedsClocks) || errors.Is(err, testdisk.ErrUnavailable) || errors.Is(err, confine.ErrUnavailable) {
 				t.Skip(err)
 			}
@@ -73,7 +73,7 @@ func TestAFleetWithManyControllersFailsOverAndBack(t *testing.T) {
 	o.Workload = load.Workload{
 		Records: 900, Writes: 150, ValueBytes: 64, Controllers: 4, Pools: 2, Scattered: 0.5, Churn: 10, Storm: 20, Failback: true, ColdStart: true,
 	}
-	result, err := Run(t.Context(), regionScenarios[0], o)
+	result, err := runInTurn(t, regionScenarios[0], o)
 	require.NoError(t, err)
 	require.True(t, result.Passed, "%v", result.Rows())
 	require.InDelta(t, 300, result.RecordsMoved, 100)
@@ -138,6 +138,7 @@ func TestDrillAcrossMachines(t *testing.T) {
 }
 
 func drillAcrossMachines(t *testing.T, frozen bool, checkers int) {
+	awaitCores(t, heavyCores)
 	dir := t.TempDir()
 	plan := filepath.Join(dir, "plan")
 	kestrel := func(args ...string) *exec.Cmd {

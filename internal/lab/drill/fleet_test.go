@@ -43,8 +43,9 @@ func rehearse(t *testing.T, absent string, args ...string) *rehearsal {
 		t.Skip(testnet.ErrUnavailable)
 	}
 	t.Parallel()
+	awaitCores(t, heavyCores)
 	const regions, perRegion = 3, 2
-	network, err := testnet.New(testnet.Reference(regions))
+	network, err := testnet.NewSmall(testnet.Reference(regions))
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	r := &rehearsal{T: t, dir: t.TempDir()}

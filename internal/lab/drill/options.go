@@ -44,6 +44,8 @@ type Options struct {
 	// Loopback does without the test network even where it is to be had.
 	Loopback  bool
 	ClientTLS bool
+	// SharesMachine says that the fleet is small, and that other drills run beside it.
+	SharesMachine bool
 
 	// Traffic runs for Warmup unmeasured and for Calm measured before the first fault.
 	Warmup, Calm time.Duration

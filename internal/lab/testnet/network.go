@@ -36,23 +36,31 @@ var available = sync.OnceValue(func() bool {
 	return true
 })
 
-// New creates one region for each row of the matrix, with no loss, jitter or fault.
-func New(roundTrips Matrix) (*Network, error) {
+// New creates one region for each row of the matrix, with no loss, jitter or fault. Its router is
+// sized for a fleet that fills the machine.
+func New(roundTrips Matrix) (*Network, error) { return create(roundTrips, queuesPerRegion) }
+
+// NewSmall is New for a fleet of a few cores that shares the machine. Its router has one worker for
+// each region, since every worker wakes each millisecond, ahead of all other programs.
+func NewSmall(roundTrips Matrix) (*Network, error) {
+	return create(roundTrips, func(int) int { return 1 })
+}
+
+func create(roundTrips Matrix, queues func(regions int) int) (*Network, error) {
 	if err := roundTrips.validate(); err != nil {
 		return nil, err
 	}
 	n := &Network{conditions: conditions{RoundTrips: roundTrips, faults: noFaults()}}
-	if err := n.build(); err != nil {
+	if err := n.build(queues(len(roundTrips))); err != nil {
 		n.Close()
 		return nil, err
 	}
 	return n, nil
 }
 
-func (n *Network) build() (err error) {
-	regions := len(n.conditions.RoundTrips)
-	for region := range regions {
-		space, err := newNamespace(region, queuesPerRegion(regions))
+func (n *Network) build(queues int) (err error) {
+	for region := range n.conditions.RoundTrips {
+		space, err := newNamespace(region, queues)
 		if err != nil {
 			return fmt.Errorf("create region %d: %w", region, err)
 		}
