@@ -51,7 +51,8 @@ def share_of(commit: str, cases: list[str], known: list[str]) -> list[str]:
     name = subprocess.run(["git", "rev-parse", commit], cwd=HERE, check=True, stdout=subprocess.PIPE).stdout
     always = [case for case in cases if case in known or case.partition("/")[0] == MAIN_AREA]
     others = [case for case in cases if case not in always]
-    return always + sorted(random.Random(name).sample(others, min(SHARE, len(others))))
+    # The longest cases are among the others, so those start first.
+    return sorted(random.Random(name).sample(others, min(SHARE, len(others)))) + always
 
 
 def play(argv: list[str]) -> None:
