@@ -104,7 +104,7 @@ After the last fix (`39848767`) the host withheld little, and these ran once eac
 | `audit-0.3.0` to `audit-0.6.0` | Every promise held in all four |
 | `go test ./...` on two cores | Passed, in 21 minutes |
 | `checked-history` and `checked-catch-up`, by an independent model-run test | No breach |
-| `checked-promises`, by the same, eight runs with 140,000 saved writes | No breach in five. Three had only the judge's false alarm about handoffs, which is not mended. The longest failover took 13.1 s |
+| `checked-promises`, by the same, eight runs with 140,000 saved writes | No breach in five. Three had only [the judge's false alarm about handoffs](bugs/judge-rejects-handoff-to-guest.md). The longest failover took 13.1 s |
 
 That judge also reports lost writes falsely if its witness's feed ends early, which would explain the flags of the collapsed run. Neither that collapse nor the eviction came again in three runs each.
 
