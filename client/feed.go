@@ -74,7 +74,8 @@ var feedKinds = map[kestrelv1.FeedBatch_Kind]FeedKind{
 // FeedOption changes where a feed starts, or what it yields.
 type FeedOption func(*feed)
 
-// FromNow gives an empty snapshot to the homes that exist now and are not in the cursor.
+// FromNow gives an empty snapshot to the homes that exist now and are not in the cursor. Each has begun by the
+// first [FeedStatus], or counts as unreachable until its [FeedSynced].
 func FromNow() FeedOption { return func(f *feed) { f.request.FromNow = true } }
 
 // EveryStatus also yields the statuses that differ only in AsOf or CaughtUp, about two a second. It is for a consumer that passes the

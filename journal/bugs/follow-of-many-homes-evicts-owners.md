@@ -11,6 +11,6 @@
 - **That broke `from_now`,** as an independent model-run test found. A home begins where it is first read, so one that waited missed the writes of those seconds: 8 of 12, with 12,803 homes.
   Such homes now take no turn, as before, and began within 0.6 s (`backups/from-now-feed-of-many-homes-skips-writes`).
   That alone brought the first bug back, since `backup --follow` starts with such a feed. Its homes do wait: it takes the backup only once they have begun.
-- **Left:** so any other feed with `from_now` still costs 15 KiB a home as it starts. Its homes still begin a moment after its first status: with 12,803 homes, an independent model-run test saw it skip 7 writes of the first 1.2 s.
-  A feed is not charged for homes that are added after it began.
+  Any other feed with `from_now` [is refused if its homes do not fit, and says nothing until they have begun](from-now-feed-speaks-before-it-begins.md).
+- **Left:** a feed is not charged for homes that are added after it began.
 - **Tests:** `TestOnlySomeHomesCatchUpAtOnceAndADeadCellHoldsUpNoOther`, and the case `backups/follow-of-many-homes-evicts-owners`. That now goes on watching until the follower is current.

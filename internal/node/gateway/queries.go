@@ -22,8 +22,9 @@ func (g *Server) newReads() *reads.Server {
 			mark, err := g.incarnation(ctx)
 			return uint32(mark), err
 		},
-		ReadBytes:  cmp.Or(c.ReadBytes, budget.Bytes(budget.Reads)),
-		WatchBytes: cmp.Or(c.WatchBytes, budget.Bytes(budget.Watches)),
+		ReadBytes:    cmp.Or(c.ReadBytes, budget.Bytes(budget.Reads)),
+		WatchBytes:   cmp.Or(c.WatchBytes, budget.Bytes(budget.Watches)),
+		OpeningBytes: budget.CallBytes(),
 	})
 }
 

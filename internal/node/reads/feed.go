@@ -24,6 +24,7 @@ import (
 // A feed keeps nothing for its consumer: it reads the next page once the last one has left. Each home first catches up by
 // itself (feed_home.go), in its turn (feed_turns.go). It then joins the others of its cell, for all of which one query asks (feed_cell.go).
 // Its status rests on proofs that each home has been sent to its end (feed_lag.go), and that no home is missing (feed_listing.go).
+// A feed from now first waits for its homes to begin (feed_opening.go).
 const (
 	// statusPeriod is how often a feed says how it stands, and looks for new homes.
 	statusPeriod = 500 * time.Millisecond
@@ -47,6 +48,9 @@ type feed struct {
 	lags       *lags
 	listing    listing
 	turns      turns
+	// beginnings takes the first batches of homes that are fed from now, until opened is closed.
+	beginnings chan *kestrelv1.FeedBatch
+	opened     chan struct{}
 	// readsRelabelled is the consumer's word. Those of 0.6.0 ignore relabellings, and yet save the positions after them.
 	readsRelabelled bool
 	// homes, and how many of the root's have been looked at, belong to the call's goroutine.
@@ -77,6 +81,7 @@ func (s *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership
 	f := &feed{
 		server: s, who: who, reader: s.readerOf(ctx, who), stream: &sharedStream{ServerStream: stream}, id: rand.Text(), end: end,
 		began: time.Now(), forBackup: request.ForBackup, lags: newLags(), homes: map[string]bool{}, joining: map[group.ID][]*fedHome{},
+		beginnings: make(chan *kestrelv1.FeedBatch), opened: make(chan struct{}),
 		readsRelabelled: len(metadata.ValueFromIncomingContext(ctx, kestrelv1.RelabelledHeader)) > 0,
 	}
 	defer context.AfterFunc(s.config.Leaving, func() {
@@ -105,7 +110,9 @@ func (f *feed) run(ctx context.Context, request *kestrelv1.FeedRequest) (err err
 	if request.FromNow {
 		fromNow = slices.Sorted(maps.Keys(f.homes))
 	}
-	f.start(ctx, homes)
+	if err := f.startAll(ctx, homes, request.FromNow); err != nil {
+		return err
+	}
 	for tick := time.Tick(statusPeriod); ; fromNow = nil {
 		listedAt, err := f.startNewHomes(ctx)
 		if err != nil {

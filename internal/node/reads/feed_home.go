@@ -141,7 +141,7 @@ func (h *fedHome) begin(ctx context.Context) (uint64, error) {
 		return present, err
 	}
 	h.fromNow, h.at.InSnapshot, h.at.Revision = false, false, present
-	return present, h.feed.stream.SendMsg(&kestrelv1.FeedResponse{Batches: []*kestrelv1.FeedBatch{h.batch(kestrelv1.FeedBatch_SYNCED, nil)}})
+	return present, h.feed.tellBeginning(h.batch(kestrelv1.FeedBatch_SYNCED, nil))
 }
 
 // beginLabels takes the home's last relabelling, and whether its cell marks them. A consumer that may have missed some is to be told all labels.

@@ -45,6 +45,8 @@ type lag struct {
 	heads []head
 	// obstacle is the error of the last try to read the home.
 	obstacle error
+	// unbegun is set while what is written to the home may never be sent.
+	unbegun bool
 }
 
 // head is a home's revision, by a linearizable read that began at some time.
@@ -89,6 +91,10 @@ func (l *lags) noteTry(home string, err error) {
 	l.update(home, func(h *lag) { h.obstacle = err })
 }
 
+func (l *lags) noteUnbegun(home string, unbegun bool) {
+	l.update(home, func(h *lag) { h.unbegun = unbegun })
+}
+
 func (l *lags) update(home string, change func(*lag)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -118,7 +124,7 @@ func (l *lags) status(now, listedAt time.Time) (status *kestrelv1.FeedBatch, obs
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status = &kestrelv1.FeedBatch{Kind: kestrelv1.FeedBatch_STATUS, CaughtUp: true}
-	age := now.Sub(listedAt)
+	age, failing := now.Sub(listedAt), 0
 	for name, h := range l.homes {
 		age = max(age, now.Sub(h.wholeAt))
 		if now.Sub(h.wholeAt) <= currentFor {
@@ -127,10 +133,13 @@ func (l *lags) status(now, listedAt time.Time) (status *kestrelv1.FeedBatch, obs
 		status.Behind++
 		status.CaughtUp = status.CaughtUp && !h.wholeAt.IsZero()
 		if h.obstacle != nil {
-			status.Unreachable, obstacle = append(status.Unreachable, name), h.obstacle
+			failing, obstacle = failing+1, h.obstacle
+		}
+		if h.obstacle != nil || h.unbegun {
+			status.Unreachable = append(status.Unreachable, name)
 		}
 	}
-	if len(status.Unreachable) < len(l.homes) {
+	if failing < len(l.homes) {
 		obstacle = nil
 	}
 	if now.Sub(listedAt) > currentFor {

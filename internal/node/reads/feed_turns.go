@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 )
 
-// A home costs about 15 KiB while it catches up, so only feedTurns do at once. Each cell may have cellTurns
+// A home costs openingHomeBytes while it catches up, so only feedTurns do at once. Each cell may have cellTurns
 // nevertheless, so that one which is down holds up no other.
 const feedTurns, cellTurns = 1024, 20
 
@@ -70,13 +70,9 @@ func (f *feed) start(ctx context.Context, homes []*fedHome) {
 	cells := map[group.ID]bool{}
 	for _, h := range homes {
 		f.lags.place(h.name, 0)
-		if h.fromNow && !f.forBackup {
-			// It begins where it is first read, so it would miss what is written while it waits. A backup is taken only after that.
-			f.spawn(func() {
-				if h.catchUp(ctx) != nil && ctx.Err() == nil {
-					f.start(ctx, []*fedHome{h})
-				}
-			})
+		if h.beginsAtOnce() {
+			f.lags.noteUnbegun(h.name, true)
+			f.tryHome(ctx, h, func(error) {})
 			continue
 		}
 		cell, _ := f.server.config.Caller.Table().Home(h.name)
@@ -93,15 +89,22 @@ func (f *feed) giveTurns(ctx context.Context, cell group.ID) {
 		return
 	}
 	for _, h := range f.turns.begin(cell) {
-		f.spawn(func() {
-			obstacle := h.catchUp(ctx)
+		f.tryHome(ctx, h, func(obstacle error) {
 			for _, other := range f.turns.end(cell, obstacle != nil) {
 				f.lags.noteTry(other.name, obstacle)
-			}
-			if obstacle != nil {
-				f.start(ctx, []*fedHome{h})
 			}
 			f.giveTurns(ctx, cell)
 		})
 	}
+}
+
+// tryHome has a home catch up in the background, and tells ended how that went. After an obstacle the home starts again.
+func (f *feed) tryHome(ctx context.Context, h *fedHome, ended func(obstacle error)) {
+	f.spawn(func() {
+		obstacle := h.catchUp(ctx)
+		ended(obstacle)
+		if obstacle != nil && ctx.Err() == nil {
+			f.start(ctx, []*fedHome{h})
+		}
+	})
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Maps Maps
 	// ReadBytes is the memory of gets and lists, and WatchBytes that of watches and feeds.
 	ReadBytes, WatchBytes int64
+	// OpeningBytes is the most that a feed from now may take as it begins.
+	OpeningBytes int64
 }
 
 // Server is a node's reads. It is safe for concurrent use.
