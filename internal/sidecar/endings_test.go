@@ -118,19 +118,29 @@ func aStoppingSidecarEndsWaitsInQueues(s scene) {
 	p.event("released")
 }
 
-func TestTheNextSidecarCancelsWhatTheLastLeftUnanswered(t *testing.T) {
-	const key = "r0-s0/queued"
-	cluster := kestreltest.Start(t)
-	s := scene{T: t, Cluster: cluster, key: key}
-	lease, err := s.rival(client.Controller{}).TryAcquire(t.Context(), key)
+// contest returns a program that gets receipts, and a rival's lease of the scene's key. Its sidecar is on the returned machine.
+func contest(t *testing.T) (s scene, machine *kestreltest.Machine, waiter *program, lease *client.Lease) {
+	s = scene{T: t, Cluster: kestreltest.Start(t), key: "r0-s0/wanted"}
+	lease, err := s.rival(client.Controller{}).TryAcquire(t.Context(), s.key)
 	require.NoError(t, err)
-	s.socket, _ = serve(t, cluster.Machine("r0-s0").Client)
-	first := connect(t, s.socket).open(object{"name": "waiter", "pool": "waiters", "ttl_ms": 10_000, "revision": 1})
-	first.send("acquire", object{"key": key, "wait": true})
-	receipt := first.event("asking").Receipt
-	require.Eventually(t, func() bool { return len(s.record().Queue) == 1 }, patience, 10*time.Millisecond)
-	require.NoError(t, lease.Release(t.Context()))
-	first.event("granted")
+	machine = s.Machine("r0-s0")
+	s.socket, _ = serve(t, machine.Client)
+	return s, machine, connect(t, s.socket).open(object{"name": "waiter", "pool": "waiters", "ttl_ms": 10_000, "revision": 1}), lease
+}
+
+// awaitGrant queues a program behind a lease, which it releases. It returns the acquire's receipt.
+func (s scene) awaitGrant(p *program, lease *client.Lease) (receipt string) {
+	p.send("acquire", object{"key": s.key, "wait": true})
+	receipt = p.event("asking").Receipt
+	require.Eventually(s, func() bool { return len(s.record().Queue) == 1 }, patience, 10*time.Millisecond)
+	require.NoError(s, lease.Release(s.Context()))
+	p.event("granted")
+	return receipt
+}
+
+func TestTheNextSidecarCancelsWhatTheLastLeftUnanswered(t *testing.T) {
+	s, _, first, lease := contest(t)
+	receipt := s.awaitGrant(first, lease)
 
 	next := connect(t, s.socket).open(object{"name": "waiter", "revision": 1, "unanswered": []string{receipt, "no receipt"}})
 	next.event("cancelled")
@@ -138,13 +148,7 @@ func TestTheNextSidecarCancelsWhatTheLastLeftUnanswered(t *testing.T) {
 }
 
 func TestAProgramHasAReceiptUntilItsAcquireIsUndone(t *testing.T) {
-	const key = "r0-s0/wanted"
-	cluster := kestreltest.Start(t)
-	s := scene{T: t, Cluster: cluster, key: key}
-	lease, err := s.rival(client.Controller{}).TryAcquire(t.Context(), key)
-	require.NoError(t, err)
-	s.socket, _ = serve(t, cluster.Machine("r0-s0").Client)
-	p := connect(t, s.socket).open(object{"name": "waiter", "pool": "waiters", "ttl_ms": 10_000, "revision": 1})
+	s, _, p, lease := contest(t)
 	skipTo := func(event string) (m message) {
 		for m.Event != event {
 			m = p.next()
@@ -152,7 +156,7 @@ func TestAProgramHasAReceiptUntilItsAcquireIsUndone(t *testing.T) {
 		return m
 	}
 
-	waiting := p.send("acquire", object{"key": key, "wait": true})
+	waiting := p.send("acquire", object{"key": s.key, "wait": true})
 	require.Eventually(t, func() bool { return len(s.record().Queue) == 1 }, patience, 10*time.Millisecond)
 	fmt.Fprintf(p.socket, `{"call": "cancel", "id": %d}`+"\n", waiting)
 	_, events := p.answer(waiting)
@@ -163,7 +167,7 @@ func TestAProgramHasAReceiptUntilItsAcquireIsUndone(t *testing.T) {
 	require.NoError(t, lease.Release(t.Context()))
 
 	// The work on a withdrawn grant never finishes, so its cancel is left to the next sidecar.
-	p.take("acquire", object{"key": key})
+	p.take("acquire", object{"key": s.key})
 	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
 	receipt := skipTo("undoing").Receipt
 	next := connect(t, s.socket).open(object{"name": "waiter", "revision": 1, "unanswered": []string{receipt}})

@@ -111,7 +111,9 @@ func (g *guard) run() {
 	deaths := make(chan os.Signal, 1)
 	signal.Notify(deaths, syscall.SIGCHLD)
 	signal.Notify(g.leftPaused, resumeSignal)
+	collect := takeOverCollections()
 	for {
+		collect()
 		wait := min(g.until-now(), sweepInterval)
 		switch {
 		case !g.started:
@@ -204,8 +206,9 @@ func (g *guard) keepTime() {
 }
 
 // standIn keeps time on a lookout's thread, so that a guard which is only slow does not pass for a frozen one.
-// It cannot pin the program, so it pauses that at each look, and puts off the guard's death only until the next is overdue.
-func (g *guard) standIn() {
+// Once the time is up it pauses the program at each look, and puts off the guard's death only until the next is overdue.
+// Only the lookout can take out its own pins. It leaves them in while the guard has the program halted.
+func (g *guard) standIn(own pins) {
 	if !g.exposed.Load() {
 		return
 	}
@@ -226,6 +229,23 @@ func (g *guard) standIn() {
 	}
 	if !g.exposed.Load() {
 		g.dieAfter(0)
+	}
+	if left > 0 {
+		own.unpin(func() {})
+	} else {
+		g.pinExposed(own)
+	}
+}
+
+// pinExposed pins the program for a lookout, but leaves the rest to the guard as soon as that steps again.
+func (g *guard) pinExposed(own pins) {
+	for pid := range descendants(os.Getpid(), nil, childFinder(func() {})) {
+		if !g.exposed.Load() {
+			return
+		}
+		if own[pid] || !isGuard(pid) {
+			own.pin(pid)
+		}
 	}
 }
 

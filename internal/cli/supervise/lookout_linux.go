@@ -16,7 +16,7 @@ const (
 // postLookouts calls look again and again, for as long as this process lives, from threads that depend as little as they can on
 // each other and on the rest. A crowded host takes a virtual machine's processors away one by one, for a second and more, with
 // whatever thread is on them. So each lookout keeps to a processor of its own, and sleeps in the kernel, not by Go's shared timers.
-func postLookouts(look func()) {
+func postLookouts(look func(own pins)) {
 	var allowed unix.CPUSet
 	// A filter of system calls may kill a process that chooses its processors.
 	if filtered, _ := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); filtered <= 0 {
@@ -40,7 +40,8 @@ func postLookouts(look func()) {
 				// If that is not allowed, it runs anywhere.
 				_ = unix.SchedSetaffinity(0, &own)
 			}
-			for period := unix.NsecToTimespec(lookoutPeriod.Nanoseconds()); ; look() {
+			pinned := pins{}
+			for period := unix.NsecToTimespec(lookoutPeriod.Nanoseconds()); ; look(pinned) {
 				_ = unix.Nanosleep(&period, nil)
 			}
 		}()

@@ -18,7 +18,7 @@ func adoptOrphans() {}
 func newAlarm(syscall.Signal) (set func(after time.Duration)) { return func(time.Duration) {} }
 
 // postLookouts is not needed outside Linux, where nothing kills a guard that is late.
-func postLookouts(func()) {}
+func postLookouts(func(pins)) {}
 
 // pins have no means outside Linux. There anyone's SIGCONT lets a paused program run until the next sweep.
 type pins map[int]bool
