@@ -14,9 +14,8 @@
 
 - A lookout paused the program once and stopped the timer. With `hold` killed and the stepping thread held, one SIGCONT then let the program run beside its heir (`runtimes/lookouts-pause-is-undone`).
   Lookouts now pause it at each look, put the timer off by only 0.5 s, and not at all once `hold` has died (`TestLookoutsPutOffNoDeathOnceTheHolderHasDied`). That takes up the failed attempt above: a guard that dies is the lesser harm.
-  While that thread is held and `hold` is only stopped, a stranger's SIGCONT still wakes the program (`runtimes/held-guard-lets-program-wake`). In 13 trials of 28 it ran for 0.1 to 0.5 s, and in all the guard then died.
-  The looks' garbage starts a collection, which waits for the held thread: with `GOGC=off` the program ran for at most 46 ms. A pause that allocates nothing was not tried.
+  With `hold` only stopped, a SIGCONT [still woke the program](held-guard-lets-program-wake.md) until the lookouts pinned it.
 - A filter of system calls that kills for `sched_setaffinity` ended every guard (`runtimes/syscall-filter-kills-guard`). Under any filter, lookouts now choose no processor.
 
-**What is left.** The guard still dies if no thread of it runs until the lease's end, or if a collection waits that long for one.
+**What is left.** The guard still dies if no thread of it runs until the lease's end (`TestAGuardWithNoProcessorUntilItsLeaseEndsStillKillsItsProgram`), or if a collection waits that long for one.
 A second process whose death makes the kernel pause the program would kill nothing. It was not built, since every search of the family would have to spare it.
