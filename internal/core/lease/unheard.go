@@ -80,11 +80,9 @@ func (s *State) putBack(r *record) {
 	}
 	pool := cmp.Or(was.Pool, r.pool)
 	// What the owner's node has given back of the lot must not be left in another pool.
-	for _, mate := range r.gathered(r.owner.id) {
-		if r.together && mate.pool == r.pool {
-			s.reindex(mate, func() { mate.pool = pool })
-			s.outlastCancel(mate)
-		}
+	for _, mate := range s.givenBack(r) {
+		s.reindex(mate, func() { mate.pool = pool })
+		s.outlastCancel(mate)
 	}
 	s.reindex(r, func() {
 		r.pool, r.origin, r.acquired, r.unheard = pool, was.Origin, was.Acquired, nil
@@ -99,6 +97,22 @@ func (s *State) putBack(r *record) {
 	if r.bundle != was.Bundle {
 		s.regather(r, func() { s.setBundle(r, was.Bundle) })
 	}
+}
+
+// givenBack lists the gathered records that came with an unheard one. Its owner may also have released part of an earlier
+// lot with that label. Such records came out of another pool or none, or else wait for a record like them that is not unheard.
+func (s *State) givenBack(r *record) []*record {
+	alike := func(mate *record) bool {
+		if mate.formerPool == nil || r.formerPool == nil {
+			return mate.pool == r.pool && mate.formerPool == r.formerPool
+		}
+		return mate.pool == r.pool && *mate.formerPool == *r.formerPool
+	}
+	gathered := matching(r.gathered(r.owner.id), alike)
+	if !r.together || len(gathered) == 0 || slices.ContainsFunc(s.heldLot(r), func(mate *record) bool { return mate.unheard == nil && alike(mate) }) {
+		return nil
+	}
+	return gathered
 }
 
 // giveUpEnded is giveUp for the lot of a session that has ended. What putBack has given a last owner rejoins that one's lot.

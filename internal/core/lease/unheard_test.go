@@ -167,3 +167,41 @@ func TestADeadWaiterUndoesNoRevoke(t *testing.T) {
 	c.command(&wire.Command{Expire: c.expiry(6), Deal: deal(2, 4)})
 	require.Equal(t, "e@site", c.read("h/1").Owner)
 }
+
+func TestADeadAddresseeKeepsItsOwnBundleOfTheSameLabelInOnePool(t *testing.T) {
+	own := []string{"h/a", "h/b"}
+	for name, take := range map[string]func(*testCell){
+		"acquired": func(c *testCell) { c.expect(wire.Code_QUEUED, inPool("tools", createBundle(2, "chain", own...))) },
+		"handed from the same pool": func(c *testCell) {
+			c.ok(inPool("tools", acquire(2, "h/own")))
+			c.expect(wire.Code_QUEUED, createBundle(3, "chain", own...))
+			c.ok(release(3, &wire.Release{Key: "h/a", Fence: c.read("h/a").Fence, To: "c", BundleFences: []uint64{c.read("h/b").Fence}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := chainCell(t)
+			take(c)
+			c.ok(revoke("h/a", false))
+			c.letGo("h/a")
+			c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, To: "c", BundleFences: []uint64{2, 3}}))
+			c.restart()
+			c.expires(2)
+			c.chainStands("pool", "b@site")
+			require.Equal(t, []string{"tools", "tools"}, []string{c.read("h/a").Pool, c.read("h/b").Pool})
+		})
+	}
+}
+
+// This passes while the fault shows: see docs/known-issues.md.
+func TestADeadAddresseeStillSplitsAHalfWrittenBundleFromTheSamePool(t *testing.T) {
+	c := chainCell(t)
+	c.ok(inPool("tools", acquire(2, "h/own")))
+	c.expect(wire.Code_QUEUED, createBundle(3, "chain", "h/a", "h/b"))
+	c.ok(release(3, &wire.Release{Key: "h/a", Fence: c.read("h/a").Fence, To: "c", BundleFences: []uint64{c.read("h/b").Fence}}))
+	c.ok(write(&wire.Mutation{Key: "h/b", Fence: c.read("h/b").Fence}))
+	c.ok(revoke("h/a", false))
+	c.letGo("h/a")
+	c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, To: "c", BundleFences: []uint64{2, 3}}))
+	c.expires(2)
+	require.Equal(t, []string{"pool", "tools"}, []string{c.read("h/a").Pool, c.read("h/b").Pool})
+}
