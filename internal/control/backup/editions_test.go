@@ -49,3 +49,16 @@ func TestAnEditionWithoutRecordsLeavesTheStampOfAnEmptiedHome(t *testing.T) {
 	require.False(t, keepsItsStamp(&wire.HomeState{Source: stamp(source, floor)}, source, 2*floor))
 	require.False(t, keepsItsStamp(nil, source, floor))
 }
+
+func TestAnEmptiedHomeIsNotFilledAgainAfterItsRecovery(t *testing.T) {
+	const source, floor, recovery = 99, 1 << 44, 1<<44 + leap
+	recovered := &wire.HomeState{Source: stamp(77, recovery), Epoch: recovery}
+	for _, edition := range []uint64{0, 5} {
+		home := &kestrelv1.BackupHome{Records: 1, Edition: edition}
+		require.ErrorContains(t, checkVacant(recovered, home, source, floor), "new generation")
+		require.NoError(t, checkVacant(recovered, home, source, 2*floor))
+		require.NoError(t, checkVacant(&wire.HomeState{Source: lostRecords, Epoch: recovery, Restoring: true}, home, source, floor), "no copy survived")
+		require.NoError(t, checkVacant(&wire.HomeState{Source: givenUp, Epoch: recovery + 1}, home, source, floor), "it was opened without a copy")
+	}
+	require.True(t, keepsItsStamp(recovered, source, floor))
+}

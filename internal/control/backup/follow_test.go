@@ -155,3 +155,27 @@ func TestAFollowedBackupTakesUpAHomeThatWasClosedAtItsStart(t *testing.T) {
 	next.Expect(0, "restored 1 record", "restore", file, "--generation", "2")
 	next.Expect(0, "once it is open", "get", "lost/key")
 }
+
+func TestARestoreResumesOnceItsFollowerHasSavedFencesOfItsGeneration(t *testing.T) {
+	t.Parallel()
+	o, file := start(t, 1), filepath.Join(t.TempDir(), "followed")
+	o.Expect(0, "is in", "admin", "add-home", "empty", "r0")
+	follower := o.Command("backup", file, "--follow")
+	require.NoError(t, follower.Start())
+	o.await("the backup", func() bool {
+		_, err := os.Stat(file)
+		return err == nil
+	})
+	restore := []string{"restore", file, "--generation", "1", "--home", "empty"}
+	o.Expect(5, "not done yet", append(restore, "--wait", "1ms")...)
+	lease := o.put(o.session(client.Controller{Name: "owner"}), "r0-s0/key", []byte("meanwhile"))
+	require.Greater(t, lease.Fence(), client.Fence(1<<44))
+	o.await("the write to be saved", func() bool {
+		saved, _ := os.ReadFile(file + backupfile.ChangesSuffix)
+		return bytes.Contains(saved, []byte("meanwhile"))
+	})
+	require.NoError(t, follower.Process.Kill())
+	require.ErrorContains(t, follower.Wait(), "killed")
+	o.Expect(0, "restored", restore...)
+	start(t, 1).Expect(2, "the backup is of generation 1", append(restore, "--new-ledger", "--ledger", filepath.Join(t.TempDir(), "ledger"))...)
+}

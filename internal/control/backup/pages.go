@@ -53,7 +53,13 @@ func servesAnEdition(state *wire.HomeState, source, floor uint64) bool {
 // keepsItsStamp reports whether no edition may close a home again. One without records would make a home that clients have emptied
 // pass for one that has never had any, and the next would fill it.
 func keepsItsStamp(state *wire.HomeState, source, floor uint64) bool {
-	return servesAnEdition(state, source, floor) || filledBy(state, source, floor, 0) && !state.Restoring
+	return servesAnEdition(state, source, floor) || filledBy(state, source, floor, 0) && !state.Restoring || recoveredUnder(state, floor)
+}
+
+// recoveredUnder reports whether a home serves what a recovery saved under a floor's generation. The recovery's stamp has
+// then replaced that of any restore, so nothing shows whether one has filled it. A recovery's floor is its homes' epoch.
+func recoveredUnder(state *wire.HomeState, floor uint64) bool {
+	return state.GetSource() > givenUp && !state.Restoring && Generation(state.Epoch) == Generation(floor)
 }
 
 // emptyEdition stands for any that has no records, so that such a home differs from one that clients have emptied.

@@ -36,8 +36,8 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if err := checkHomes(request.LeftOut); err != nil {
 		return nil, err
 	}
-	if taken := Generation(request.Summary.Fence); request.Generation <= taken || request.Generation > MaxGeneration {
-		return nil, invalidf("the backup is of generation %d, so the new one must be from %d to %d", taken, taken+1, MaxGeneration)
+	if err := checkGeneration(ctx, request, k.readRoot); err != nil {
+		return nil, err
 	}
 	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: uint64(request.Generation) << lease.GenerationShift, KnowsEditions: true}
 	if err := awaitIncarnation(ctx, k.readRoot); err != nil {
@@ -105,6 +105,22 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	return intake, each(opened, func(_ int, name string) error { return k.openEmpty(ctx, name, s.holders[name], intake.Floor) })
 }
 
+// checkGeneration demands one above the backup's. But a follower of this very cluster saves the fences that it grants once
+// a restore has begun, and those do not keep that restore from resuming.
+func checkGeneration(ctx context.Context, request *kestrelv1.BeginRestoreRequest, readRoot func(context.Context) (*wire.Map, error)) error {
+	taken := Generation(request.Summary.Fence)
+	if request.Generation > taken && request.Generation <= MaxGeneration {
+		return nil
+	}
+	if request.Generation == taken && taken > 0 {
+		root, err := readRoot(ctx)
+		if err != nil || root.Incarnation == request.Summary.Incarnation && root.Restored == request.Source && Generation(root.FenceFloor) == taken {
+			return err
+		}
+	}
+	return invalidf("the backup is of generation %d, so the new one must be from %d to %d", taken, taken+1, MaxGeneration)
+}
+
 // tooEarly reports whether the old cluster's leases may still run. It may have served until just before the first call,
 // and its owners may not hear from this one.
 func (k *Keeper) tooEarly(restore any) bool {
@@ -167,6 +183,8 @@ func checkVacant(state *wire.HomeState, home *kestrelv1.BackupHome, source, floo
 	case home.Records > 0 && (filledBy(state, source, floor, 0) || servesAnEdition(state, source, floor)):
 		// Clients may have emptied it since.
 		return refusef("home %s was restored under this generation from another moment of the backup: to fill it again, name a new generation", home.Name)
+	case home.Records > 0 && recoveredUnder(state, floor):
+		return refusef("home %s was recovered under this generation, and clients may have emptied it: to fill it, name a new generation", home.Name)
 	}
 	return nil
 }
