@@ -113,5 +113,4 @@ Leads that nobody has traced:
 - A dead owner took 10.4 s to replace while its region was stopping, where the manual says 6 s.
 - In `audit-feeds` on crowded cores, an heir's first write was saved 16.9 s after a cut.
 - An injected `ENOSPC` on removing a spare log file stops the node.
-- In a fuzzer, two pools that share a bundle's label swapped a record, and two cancelled acquires in a row left the wrong pool.
-- A restore that is repeated after `recover-cell` may refill a home that clients have emptied.
+- In a fuzzer, two cancelled acquires in a row left the wrong pool.
