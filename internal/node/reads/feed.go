@@ -47,6 +47,7 @@ type feed struct {
 	forBackup  bool
 	lags       *lags
 	listing    listing
+	regions    regions
 	turns      turns
 	// beginnings takes the first batches of homes that are fed from now, until opened is closed.
 	beginnings chan *kestrelv1.FeedBatch

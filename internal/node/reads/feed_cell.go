@@ -60,13 +60,7 @@ func (f *feed) keepUp(ctx context.Context, cell group.ID) {
 
 // probe finds out how far a cell's homes have got. A poll cannot, since the replica that it asks may be behind or cut off.
 func (f *feed) probe(ctx context.Context, cell group.ID, began time.Time) {
-	var homes []string
-	all := &wire.FeedQuery{}
-	for home, sent := range f.lags.sentIn(cell) {
-		homes = append(homes, home)
-		all.Homes = append(all.Homes, &wire.WatchQuery{Prefix: home + noKey, After: sent})
-	}
-	answer, err := f.server.config.Caller.QueryCell(ctx, cell, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Feed{Feed: all}}})
+	homes, answer, err := f.askRevisions(ctx, cell, f.lags.sentIn(cell))
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return
 	}
@@ -78,6 +72,17 @@ func (f *feed) probe(ctx context.Context, cell group.ID, began time.Time) {
 			f.lags.noteHead(homes[i], head{part.Position, began})
 		}
 	}
+}
+
+// askRevisions asks a cell's leader how far some homes have got past a revision each. It returns them in the order of the answer's parts.
+func (f *feed) askRevisions(ctx context.Context, cell group.ID, after map[string]uint64) (homes []string, _ *wire.Answer, _ error) {
+	all := &wire.FeedQuery{}
+	for home, revision := range after {
+		homes = append(homes, home)
+		all.Homes = append(all.Homes, &wire.WatchQuery{Prefix: home + noKey, After: revision})
+	}
+	answer, err := f.server.config.Caller.QueryCell(ctx, cell, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Feed{Feed: all}}})
+	return homes, answer, err
 }
 
 // poll sends one page of a cell's latest changes. It returns the homes that are left, those that the page did not
@@ -96,8 +101,13 @@ func (f *feed) poll(ctx context.Context, cell group.ID, homes []*fedHome) (left 
 	defer claim.Release()
 	var batches []*kestrelv1.FeedBatch
 	var strays []*fedHome
-	left = slices.Clone(homes[len(answer.Parts):])
-	for i, part := range answer.Parts {
+	reached := answer.Parts
+	if last := len(reached) - 1; last > 0 && reached[last].NeedsBytes > 0 {
+		// Its next batch did not fit, and a page grows only for the first home that has news.
+		reached = reached[:last]
+	}
+	left = slices.Clone(homes[len(reached):])
+	for i, part := range reached {
 		if part.Code != wire.Code_OK || homes[i].awaitsMarks() {
 			strays = append(strays, homes[i])
 			continue

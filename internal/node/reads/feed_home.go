@@ -37,8 +37,9 @@ type fedHome struct {
 	at     *wire.FeedPosition
 	told   uint64
 	toldAt time.Time
-	// cell is where the home last caught up. A backup has been told the region of toldCell.
-	cell, toldCell group.ID
+	// cell is where the home last caught up. toldRegion is the last that a backup was given.
+	cell       group.ID
+	toldRegion string
 }
 
 func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
@@ -77,15 +78,22 @@ func (h *fedHome) batch(kind kestrelv1.FeedBatch_Kind, changes []*kestrelv1.Chan
 
 // takeRegion returns the home's region if a backup has yet to be told of it.
 func (h *fedHome) takeRegion() (region string) {
-	if h.owesRegion() {
-		if region = h.feed.regionOf(h.cell); region != "" {
-			h.toldCell = h.cell
-		}
+	if region = h.untoldRegion(); region != "" {
+		h.toldRegion = region
 	}
 	return region
 }
 
-func (h *fedHome) owesRegion() bool { return h.feed.forBackup && h.cell != h.toldCell }
+// untoldRegion looks anew each time, since a retired region's cells pass to its successor under their old IDs.
+func (h *fedHome) untoldRegion() string {
+	if !h.feed.forBackup || h.cell == 0 {
+		return ""
+	}
+	if region := h.feed.regionOf(h.cell); region != h.toldRegion {
+		return region
+	}
+	return ""
+}
 
 // catchUp sends the home's snapshot and past, and then passes the home to its cell's query. If it returns an obstacle,
 // it has paused, and should be called again.
@@ -204,9 +212,7 @@ func (h *fedHome) step(ctx context.Context) (answer found, _ error) {
 	if answer.More {
 		h.least = leastPageBytes
 	}
-	if answer.cell != h.cell {
-		h.cell, h.toldAt = answer.cell, time.Time{}
-	}
+	h.cell = answer.cell
 	h.feed.send(r, claim, take(answer.Answer), h)
 	return answer, nil
 }
@@ -290,7 +296,7 @@ func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatc
 	if answer.AllLabels {
 		h.at.LabelsAfter = nil
 	}
-	if (h.told != h.at.Revision || h.owesRegion()) && time.Since(h.toldAt) >= progressPeriod {
+	if h.told != h.at.Revision && time.Since(h.toldAt) >= progressPeriod || h.untoldRegion() != "" {
 		h.toldAt = time.Now()
 		batches = append(batches, h.batch(kestrelv1.FeedBatch_PROGRESS, nil))
 	}

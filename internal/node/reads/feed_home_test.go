@@ -2,9 +2,14 @@ package reads
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -34,4 +39,40 @@ func TestAConsumerIsToldAllLabelsOnceItBeginsToReadThem(t *testing.T) {
 		require.Equal(t, call.toldAll, at.LabelsAfter != nil, "call %d", i)
 		at.LabelsAfter = nil
 	}
+}
+
+// retiringMaps has two regions, and from retiredAt on the second has the first's cell.
+type retiringMaps struct {
+	Maps
+	retiredAt time.Time
+}
+
+func (m retiringMaps) Atlas() directory.Atlas {
+	old := &wire.RegionEntry{Name: "old", Group: uint64(group.Region(1)), State: wire.RegionEntry_ACTIVE}
+	heir := &wire.RegionEntry{Name: "heir", Group: uint64(group.Region(2)), State: wire.RegionEntry_ACTIVE}
+	if !time.Now().Before(m.retiredAt) {
+		old.State, old.Successor = wire.RegionEntry_RETIRED, heir.Group
+	}
+	return directory.Atlas{
+		{Group: uint64(group.Root), Regions: []*wire.RegionEntry{old, heir}},
+		{Group: old.Group, Quorums: []*wire.Quorum{{Group: uint64(nearCell)}}},
+		{Group: heir.Group},
+	}
+}
+
+func TestABackupIsToldWhenItsHomesCellPassesToAnotherRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retiredAfter = time.Second
+		f := newFedFleet(t, 0)
+		f.config.Maps = retiringMaps{retiredAt: time.Now().Add(retiredAfter)}
+		all, _ := f.feed(&kestrelv1.FeedRequest{Prefix: "near/", ForBackup: true})
+		var regions []string
+		for _, batch := range all {
+			if batch.Region != "" {
+				regions = append(regions, batch.Region)
+				require.LessOrEqual(t, batch.after, retiredAfter+feedPeriod)
+			}
+		}
+		require.Equal(t, []string{"old", "heir"}, regions)
+	})
 }

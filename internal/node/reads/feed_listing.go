@@ -2,6 +2,7 @@ package reads
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -101,10 +102,24 @@ func (f *feed) regionOf(cell group.ID) string {
 	if f.server.config.Maps == nil {
 		return ""
 	}
-	for _, placed := range f.server.config.Maps.Atlas().Groups() {
-		if placed.ID == cell {
-			return placed.Region
+	return f.regions.of(cell, f.server.config.Maps.Atlas())
+}
+
+// regions has the region of each cell, until a map changes. It is safe for concurrent use.
+type regions struct {
+	mu     sync.Mutex
+	atlas  directory.Atlas
+	byCell map[group.ID]string
+}
+
+func (r *regions) of(cell group.ID, atlas directory.Atlas) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Equal(r.atlas, atlas) {
+		r.atlas, r.byCell = atlas, map[group.ID]string{}
+		for _, placed := range slices.Backward(atlas.Groups()) {
+			r.byCell[placed.ID] = placed.Region
 		}
 	}
-	return ""
+	return r.byCell[cell]
 }

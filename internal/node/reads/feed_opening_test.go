@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,11 +28,16 @@ type fedFleet struct {
 	*Server
 	t     *testing.T
 	farAt time.Time
+	// amend, if set, may change each answer.
+	amend func(*wire.Query, *wire.Answer)
 }
 
 var nearCell, farCell = group.Cell(1, 1), group.Cell(2, 1)
 
 func newFedFleet(t *testing.T, farAfter time.Duration) *fedFleet {
+	// A fake clock's timers share one context of the race detector, which can crash if two threads fire them at once.
+	threads := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(threads) })
 	fleet, err := topology.Parse([]byte("regions:\n- name: r\n  sites: [{name: a, host: a}, {name: near, host: b}, {name: far, host: c}]\n"))
 	require.NoError(t, err)
 	f := &fedFleet{t: t, farAt: time.Now().Add(farAfter)}
@@ -61,6 +67,9 @@ func (f *fedFleet) serve(network transport.Network, site string) {
 		answer := &wire.Answer{Position: 7, Followed: true}
 		for range query.GetFeed().GetHomes() {
 			answer.Parts = append(answer.Parts, &wire.Answer{Position: 7})
+		}
+		if f.amend != nil {
+			f.amend(query, answer)
 		}
 		reply := &wire.Reply{Id: envelope.Request.Id, Group: envelope.Group, Leader: site, Body: wire.Encode(answer)}
 		go func() {
@@ -92,7 +101,11 @@ func (s *toldStream) SendMsg(message any) error {
 
 // feed returns all that a call is told in 20 s.
 func (f *fedFleet) feed(request *kestrelv1.FeedRequest) ([]told, error) {
-	ctx, cancel := context.WithTimeout(auth.With(f.t.Context(), auth.Anyone), 20*time.Second)
+	return f.feedFor(20*time.Second, request)
+}
+
+func (f *fedFleet) feedFor(span time.Duration, request *kestrelv1.FeedRequest) ([]told, error) {
+	ctx, cancel := context.WithTimeout(auth.With(f.t.Context(), auth.Anyone), span)
 	defer cancel()
 	stream := &toldStream{callStream: callStream[kestrelv1.FeedResponse]{ctx: ctx}, began: time.Now()}
 	err := f.Feed(request, stream)

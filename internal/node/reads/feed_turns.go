@@ -2,47 +2,97 @@ package reads
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
 )
 
-// A home costs openingHomeBytes while it catches up, so only feedTurns do at once. Each cell may have cellTurns
-// nevertheless, so that one which is down holds up no other.
+// A home costs openingHomeBytes while it catches up, so only feedTurns do at once. Each lane may have cellTurns
+// nevertheless, so that a cell which is down holds up no other, and closed homes hold up no open one.
 const feedTurns, cellTurns = 1024, 20
 
-// turns has the homes of a feed that have yet to catch up, by their cells. It is safe for concurrent use.
+// lane is one of a cell's two queues. A home that has to wait passes to the second once the cell has said that it serves it.
+type lane struct {
+	cell   group.ID
+	served bool
+}
+
+// turns has the homes of a feed that have yet to catch up, by their lanes. It is safe for concurrent use.
 type turns struct {
 	mu      sync.Mutex
 	running int
-	cells   map[group.ID]*cellQueue
+	lanes   map[lane]*laneQueue
 }
 
-type cellQueue struct {
+type laneQueue struct {
 	waiting []*fedHome
 	running int
 	// failing is the outcome of its last turn.
 	failing bool
+	// crowded is set once a home has had to wait.
+	crowded bool
+}
+
+// queue needs the lock.
+func (t *turns) queue(l lane) *laneQueue {
+	if t.lanes == nil {
+		t.lanes = map[lane]*laneQueue{}
+	}
+	if t.lanes[l] == nil {
+		t.lanes[l] = &laneQueue{}
+	}
+	return t.lanes[l]
 }
 
 func (t *turns) await(cell group.ID, h *fedHome) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.cells == nil {
-		t.cells = map[group.ID]*cellQueue{}
-	}
-	if t.cells[cell] == nil {
-		t.cells[cell] = &cellQueue{}
-	}
-	t.cells[cell].waiting = append(t.cells[cell].waiting, h)
+	q := t.queue(lane{cell: cell})
+	q.waiting = append(q.waiting, h)
 }
 
-// begin returns those of a cell's homes whose turn has come.
-func (t *turns) begin(cell group.ID) []*fedHome {
+// becameCrowded reports whether this is the first time that homes are left waiting for a cell.
+func (t *turns) becameCrowded(cell group.ID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	q := t.cells[cell]
+	q := t.queue(lane{cell: cell})
+	first := !q.crowded && len(q.waiting) > 0
+	q.crowded = q.crowded || first
+	return first
+}
+
+// doubtful returns the homes that wait for a cell which may not serve them.
+func (t *turns) doubtful(cell group.ID) []*fedHome {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clone(t.queue(lane{cell: cell}).waiting)
+}
+
+// promote passes those of some homes that are still waiting to their cell's second lane.
+func (t *turns) promote(cell group.ID, served map[string]bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	from, to := t.queue(lane{cell: cell}), t.queue(lane{cell: cell, served: true})
+	var left []*fedHome
+	for _, h := range from.waiting {
+		if served[h.name] {
+			to.waiting = append(to.waiting, h)
+		} else {
+			left = append(left, h)
+		}
+	}
+	from.waiting = left
+}
+
+// begin returns those of a lane's homes whose turn has come.
+func (t *turns) begin(l lane) []*fedHome {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q := t.queue(l)
 	count := min(len(q.waiting), max(cellTurns-q.running, feedTurns-t.running, 0))
 	homes := q.waiting[:count:count]
 	q.waiting = q.waiting[count:]
@@ -51,11 +101,11 @@ func (t *turns) begin(cell group.ID) []*fedHome {
 	return homes
 }
 
-// end follows each turn. If the cell has begun or ceased to fail, it returns the homes that wait for it.
-func (t *turns) end(cell group.ID, failed bool) (affected []*fedHome) {
+// end follows each turn. If the lane has begun or ceased to fail, it returns the homes that wait in it.
+func (t *turns) end(l lane, failed bool) (affected []*fedHome) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	q := t.cells[cell]
+	q := t.queue(l)
 	q.running--
 	t.running--
 	if q.failing != failed {
@@ -81,20 +131,49 @@ func (f *feed) start(ctx context.Context, homes []*fedHome) {
 	}
 	for cell := range cells {
 		f.giveTurns(ctx, cell)
+		if cell != 0 && f.turns.becameCrowded(cell) {
+			f.repeat(ctx, func(bounded context.Context, _ time.Time) {
+				f.sift(bounded, cell)
+				f.giveTurns(ctx, cell)
+			})
+		}
 	}
+}
+
+// sift asks a cell which of the waiting homes it serves. Each of the others takes all of feedPatience to fail its turn.
+func (f *feed) sift(ctx context.Context, cell group.ID) {
+	after := map[string]uint64{}
+	for _, h := range f.turns.doubtful(cell) {
+		// No home is past this revision, so the cell looks through no changes.
+		after[h.name] = math.MaxUint64
+	}
+	if len(after) == 0 {
+		return
+	}
+	homes, answer, err := f.askRevisions(ctx, cell, after)
+	if err != nil {
+		return
+	}
+	served := map[string]bool{}
+	for i, part := range answer.Parts {
+		served[homes[i]] = part.Code == wire.Code_OK
+	}
+	f.turns.promote(cell, served)
 }
 
 func (f *feed) giveTurns(ctx context.Context, cell group.ID) {
 	if ctx.Err() != nil {
 		return
 	}
-	for _, h := range f.turns.begin(cell) {
-		f.tryHome(ctx, h, func(obstacle error) {
-			for _, other := range f.turns.end(cell, obstacle != nil) {
-				f.lags.noteTry(other.name, obstacle)
-			}
-			f.giveTurns(ctx, cell)
-		})
+	for _, l := range []lane{{cell: cell, served: true}, {cell: cell}} {
+		for _, h := range f.turns.begin(l) {
+			f.tryHome(ctx, h, func(obstacle error) {
+				for _, other := range f.turns.end(l, obstacle != nil) {
+					f.lags.noteTry(other.name, obstacle)
+				}
+				f.giveTurns(ctx, cell)
+			})
+		}
 	}
 }
 

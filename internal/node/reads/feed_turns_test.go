@@ -1,17 +1,26 @@
 package reads
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/wire"
 )
 
 func TestOnlySomeHomesCatchUpAtOnceAndADeadCellHoldsUpNoOther(t *testing.T) {
-	const dead, sound, homes = 1, 2, 5000
+	const homes = 5000
+	dead, sound := lane{cell: 1}, lane{cell: 2}
 	var all turns
 	for range homes {
-		all.await(dead, &fedHome{})
-		all.await(sound, &fedHome{})
+		all.await(dead.cell, &fedHome{})
+		all.await(sound.cell, &fedHome{})
 	}
 	require.Len(t, all.begin(dead), feedTurns)
 
@@ -28,4 +37,34 @@ func TestOnlySomeHomesCatchUpAtOnceAndADeadCellHoldsUpNoOther(t *testing.T) {
 	require.Len(t, all.end(dead, true), homes-feedTurns, "those that wait are unreachable too")
 	require.Empty(t, all.end(dead, true))
 	require.Len(t, all.end(dead, false), homes-feedTurns, "and no longer")
+}
+
+func TestClosedHomesHoldUpNoOpenOneOfTheirCell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const closed, open = 2 * feedTurns, 3 * cellTurns
+		f := newFedFleet(t, 0)
+		for i := range closed {
+			f.config.Caller.Table().SetHome(fmt.Sprint("closed", i), nearCell, 0)
+		}
+		for i := range open {
+			f.config.Caller.Table().SetHome(fmt.Sprint("open", i), nearCell, 0)
+		}
+		f.amend = func(query *wire.Query, answer *wire.Answer) {
+			refuse := func(prefix string, answer *wire.Answer) {
+				if strings.HasPrefix(prefix, "closed") {
+					answer.Code = wire.Code_WRONG_CELL
+				}
+			}
+			refuse(query.GetList().GetPrefix(), answer)
+			for i, home := range query.GetFeed().GetHomes() {
+				refuse(home.Prefix, answer.Parts[i])
+			}
+		}
+		all, _ := f.feedFor(1200*time.Millisecond, &kestrelv1.FeedRequest{})
+		synced := slices.DeleteFunc(slices.Clone(all), func(batch told) bool {
+			return batch.Kind != kestrelv1.FeedBatch_SYNCED || !strings.HasPrefix(batch.Home, "open")
+		})
+		require.Equal(t, open, len(synced))
+		require.EqualValues(t, closed, all[len(all)-1].Behind)
+	})
 }
