@@ -48,8 +48,10 @@ type belief struct {
 	leaving int
 	// noticed says that the library's Granted has come, which would otherwise introduce an ended lease again.
 	noticed bool
-	// askers counts the calls that the lease has answered, and asker is the last.
-	asker, askers uint64
+	// askers are the calls that the lease has answered, and that have not been withdrawn. With more than can
+	// run at once, the program has taken an answer, so the lease is kept and they are forgotten.
+	askers []uint64
+	kept   bool
 }
 
 type bundleName struct{ home, label string }

@@ -51,6 +51,21 @@ func aWithdrawalLeavesWhatWasHeldBefore(s scene) {
 	}
 }
 
+func aLeaseGoesBackWithTheLastOfItsCalls(s scene) {
+	p := s.program(10 * time.Second)
+	lease := p.take("acquire", object{"key": s.key})[0]
+	first := p.lastID
+	p.take("acquire", object{"key": s.key})
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
+	answer, events := p.answer(p.send("put", lease.with(object{})))
+	require.Empty(s, answer.Error)
+	require.Empty(s, events)
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", first)
+	p.send("finished", p.event("recalled").with(object{}))
+	p.event("released")
+}
+
 func aLargeBundlesValuesGoAhead(s scene) {
 	rival, values := s.rival(client.Controller{}), map[string][]byte{}
 	for i := range 40 {

@@ -1,6 +1,8 @@
 package sidecar
 
 import (
+	"slices"
+
 	"example.com/kestrel/client"
 )
 
@@ -107,19 +109,22 @@ func (t *beliefs) noteAnswer(call uint64, result any) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if b := t.leases[grants[0].leaseName]; b != nil {
-		b.asker = call
-		b.askers++
+	if b := t.leases[grants[0].leaseName]; b != nil && !b.kept {
+		if b.askers = append(b.askers, call); len(b.askers) > mostCalls {
+			b.askers, b.kept = nil, true
+		}
 	}
 }
 
-// withdraw gives back what a call was granted, unless another has been given it too.
+// withdraw gives back what a call was granted, unless another that is not withdrawn has been given it too.
 func (t *beliefs) withdraw(call uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, b := range t.leases {
-		if b.asker == call && b.askers == 1 {
-			b.lease.Withdraw()
+		if at := slices.Index(b.askers, call); at >= 0 {
+			if b.askers = slices.Delete(b.askers, at, at+1); len(b.askers) == 0 {
+				b.lease.Withdraw()
+			}
 		}
 	}
 }

@@ -44,6 +44,7 @@ func TestProtocol(t *testing.T) {
 		"cancel":         aCancelLeavesTheQueue,
 		"scan":           aScanExpiresWithItsReports,
 		"withdraw":       aWithdrawalGivesTheWholeBundleBack,
+		"withdraw-twice": aLeaseGoesBackWithTheLastOfItsCalls,
 		"withdraw-held":  aWithdrawalLeavesWhatWasHeldBefore,
 		"large-bundle":   aLargeBundlesValuesGoAhead,
 		"stop-in-work":   aStoppingSidecarWaitsForTheWork,
