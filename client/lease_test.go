@@ -159,6 +159,25 @@ func TestBeliefEndsBeforeAHandoffAndResumesIfItIsRefused(t *testing.T) {
 	})
 }
 
+// A refusal would promise that the lease resumes, and no event says otherwise.
+func TestAHandoffOrDeleteThatFailsAfterItsLeaseIsLostIsFenced(t *testing.T) {
+	for _, giveUp := range []func(*client.Lease) error{
+		func(lease *client.Lease) error { return lease.Handoff(context.Background(), "other") },
+		func(lease *client.Lease) error { return lease.Delete(context.Background()) },
+	} {
+		playAlone(t, func(s *scene) {
+			lease := s.inherit()
+			outcome := start(func() error { return giveUp(lease) })
+			request := s.a.next()
+			s.a.say(&kestrelv1.RenewResponse{Confirmations: []*kestrelv1.Confirmation{{Cell: 1, Attachment: 10, Ended: true}}})
+			s.told(client.Released)
+			request.fail(kestrelv1.Failure_DENIED)
+			s.is(<-outcome, client.ErrFenced)
+			s.told()
+		})
+	}
+}
+
 func TestAReleaseIsRepeatedUntilTheCellTakesIt(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()

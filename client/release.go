@@ -143,6 +143,14 @@ func (l *Lease) over() error {
 	return failf(ErrFenced, "%q under fence %d: %v", l.key, l.fence, l.ended)
 }
 
+// unlessOver returns the outcome of a handoff or delete. It is no refusal once the lease cannot resume.
+func (l *Lease) unlessOver(err error) error {
+	if l.line == nil && errors.Is(err, ErrRefused) && !errors.Is(err, ErrClosed) {
+		return failf(ErrFenced, "%q under fence %d was lost meanwhile: %v", l.key, l.fence, err)
+	}
+	return err
+}
+
 // leaveToPool gives up a recalled lease. A closing session gives up all of its leases in one step.
 func (l *Lease) leaveToPool() {
 	if l.session.closing {
@@ -220,7 +228,7 @@ func (l *Lease) depart(d *departure, mates []*Lease) {
 	if err != nil && !errors.Is(err, ErrUnknown) && (d.abandoned || request.To == "" && !errors.Is(err, ErrFenced)) {
 		err = failf(ErrUnknown, "%v", err)
 	}
-	if d.err = err; errors.Is(err, errNowFenced) && request.To == "" {
+	if d.err = l.unlessOver(err); errors.Is(err, errNowFenced) && request.To == "" {
 		d.err = nil
 	}
 	close(d.done)

@@ -300,6 +300,11 @@ func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 	if err == nil && len(versions) != len(w.mutations) {
 		err = failf(ErrUnknown, "the node answered %d mutations with %d versions", len(w.mutations), len(versions))
 	}
+	for _, m := range w.mutations {
+		if m.Delete {
+			err = m.Lease.unlessOver(err)
+		}
+	}
 	over := errors.Is(err, ErrFenced) || errors.Is(err, errNowFenced)
 	var perhapsDeleted []*Lease
 	for i, m := range w.mutations {

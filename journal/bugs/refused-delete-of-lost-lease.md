@@ -1,0 +1,10 @@
+# A delete was refused, and its lease never resumed
+
+- **Found by** the developers, when the drill `flapping` failed on two writes of a bystander.
+- **Showed:** a controller in doubt deleted two records. Its session expired while the deletes waited, and they then failed as refused. The manual says that the lease then resumes, so the controller wrote on, and each write was fenced. No event told it of the loss.
+- **Cause:** the last event was `Released`, which only `Resumed` may follow. So the library forgot the lost lease in silence, and still passed the refusal on. A handoff did the same.
+- **Fix:** a handoff or delete that fails once its lease is known to be over is fenced.
+- **Cost:** such a call no longer matches `ErrRefused`. Its text keeps the reason.
+- **Test:** `TestAHandoffOrDeleteThatFailsAfterItsLeaseIsLostIsFenced`. The drill is unchanged.
+
+**Wrong guess:** that the drill's load was at fault, for writing on after a refusal.
