@@ -5,6 +5,6 @@
 - **Cause:** the last event was `Released`, which only `Resumed` may follow. So the library forgot the lost lease in silence, and still passed the refusal on. A handoff did the same.
 - **Fix:** a handoff or delete that fails once its lease is known to be over is fenced.
 - **Cost:** such a call no longer matches `ErrRefused`. Its text keeps the reason.
-- **Test:** `TestAHandoffOrDeleteThatFailsAfterItsLeaseIsLostIsFenced`. The drill is unchanged.
-
-**Wrong guess:** that the drill's load was at fault, for writing on after a refusal.
+- **Test:** `TestAHandoffOrDeleteThatFailsAfterItsLeaseIsLostIsFenced`.
+A lease that is refused in doubt and only then lost [still has no event](handoff-unknown-stays.md), as promised, and `Lease.Err` tells of it.
+By reading, the drills' load would have written on in that case too. It now records the loss there, which the checker judges like any other.

@@ -29,6 +29,10 @@ type lease struct {
 	// recalled is the release that the library makes after a recall.
 	recalled *history.Op
 
+	// parted says that the last event was Released. If that was refused in doubt, no event tells of a loss.
+	parted atomic.Bool
+	lost   sync.Once
+
 	// doubted belongs to the goroutine that handles events.
 	doubted bool
 	// tried is set once the ended lease's fence has been tried, under the controller's mutex.
@@ -84,6 +88,9 @@ func (l *lease) write(due history.Time) {
 // put tries one write, unless the lease is being given up, and reports whether it did.
 func (l *lease) put(due history.Time, done func(error)) bool {
 	load := l.controller.load
+	if l.parted.Load() && errors.Is(l.Err(), client.ErrLost) {
+		l.lose(time.Now())
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.yielding || l.state.Load() == ended {
@@ -201,6 +208,17 @@ func (l *lease) recordNews(kind history.Kind, at time.Time) {
 	l.mutex.Unlock()
 	op.Due = op.Start
 	l.controller.load.history.Add(op)
+}
+
+func (l *lease) lose(at time.Time) {
+	l.lost.Do(func() {
+		l.recordNews(history.Loss, at)
+		if l.controller.startedWith(l.record) {
+			l.controller.load.lost.Add(1)
+		}
+		l.finish()
+		l.endRecall(client.ErrUnknown)
+	})
 }
 
 func (l *lease) finish() {
