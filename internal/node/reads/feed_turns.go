@@ -11,8 +11,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A home costs openingHomeBytes while it catches up, so only feedTurns do at once. Each lane may have cellTurns
-// nevertheless, so that a cell which is down holds up no other, and closed homes hold up no open one.
+// A home costs openingHomeBytes while it catches up, so only feedTurns do at once, and as many again that are known to be served.
+// Each lane may have cellTurns nevertheless, so that a cell which is down holds up no other, and closed homes hold up no open one.
 const feedTurns, cellTurns = 1024, 20
 
 // lane is one of a cell's two queues. A home that has to wait passes to the second once the cell has said that it serves it.
@@ -23,9 +23,10 @@ type lane struct {
 
 // turns has the homes of a feed that have yet to catch up, by their lanes. It is safe for concurrent use.
 type turns struct {
-	mu      sync.Mutex
-	running int
-	lanes   map[lane]*laneQueue
+	mu sync.Mutex
+	// running counts all turns, and served those of the second lanes.
+	running, served int
+	lanes           map[lane]*laneQueue
 }
 
 type laneQueue struct {
@@ -93,12 +94,25 @@ func (t *turns) begin(l lane) []*fedHome {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	q := t.queue(l)
-	count := min(len(q.waiting), max(cellTurns-q.running, feedTurns-t.running, 0))
+	taken := t.running
+	if l.served {
+		// The other turns may all be waiting for a dead cell.
+		taken = t.served
+	}
+	count := min(len(q.waiting), max(cellTurns-q.running, feedTurns-taken, 0))
 	homes := q.waiting[:count:count]
 	q.waiting = q.waiting[count:]
-	q.running += count
-	t.running += count
+	t.count(l, count)
 	return homes
+}
+
+// count needs the lock.
+func (t *turns) count(l lane, more int) {
+	t.queue(l).running += more
+	t.running += more
+	if l.served {
+		t.served += more
+	}
 }
 
 // end follows each turn. If the lane has begun or ceased to fail, it returns the homes that wait in it.
@@ -106,8 +120,7 @@ func (t *turns) end(l lane, failed bool) (affected []*fedHome) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	q := t.queue(l)
-	q.running--
-	t.running--
+	t.count(l, -1)
 	if q.failing != failed {
 		affected = slices.Clone(q.waiting)
 	}

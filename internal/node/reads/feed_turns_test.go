@@ -68,3 +68,24 @@ func TestClosedHomesHoldUpNoOpenOneOfTheirCell(t *testing.T) {
 		require.EqualValues(t, closed, all[len(all)-1].Behind)
 	})
 }
+
+func TestADeadCellLeavesAllTurnsToTheHomesThatAreServed(t *testing.T) {
+	const homes = 5000
+	dead, sound := lane{cell: 1}, lane{cell: 2, served: true}
+	var all turns
+	for range homes {
+		all.await(dead.cell, &fedHome{})
+		all.await(sound.cell, &fedHome{name: "served"})
+	}
+	require.Equal(t, feedTurns, len(all.begin(dead)))
+	all.promote(sound.cell, map[string]bool{"served": true})
+	require.Equal(t, feedTurns, len(all.begin(sound)))
+	require.Empty(t, all.begin(sound))
+	all.end(sound, false)
+	require.Len(t, all.begin(sound), 1)
+
+	for range feedTurns {
+		all.end(dead, true)
+	}
+	require.Equal(t, cellTurns, len(all.begin(dead)), "it gets no more while the others want them")
+}
