@@ -58,8 +58,8 @@ const (
 	FeedChanges FeedKind = "changes"
 	// FeedProgress has no changes. It moves the position past some outside the prefix, or past relabelled records.
 	FeedProgress FeedKind = "progress"
-	// FeedStatus is of no home. One comes first, and another whenever it would differ. Within [FeedCurrentFor]
-	// of the last moment that the feed can vouch for, one says that homes are behind, whatever the cause.
+	// FeedStatus is of no home. One comes first, or with [FromNow] after the [FeedSynced] of each home that has begun, and another whenever it would differ.
+	// Within [FeedCurrentFor] of the last moment that the feed can vouch for, one says that homes are behind, whatever the cause.
 	FeedStatus FeedKind = "status"
 )
 

@@ -9,10 +9,12 @@
 
 With the thread held three times during a doubt, a plain program, one under `su`, one with 2,000 threads and one under an inner `hold` each ignored a SIGCONT and then resumed.
 With it held for good, the guard reached its limit after 18 s and died with its program, which had taken no step.
+An independent model-run test then found that [with hundreds of threads it dies much sooner](held-guard-kills-program-of-many-threads.md).
 
 **Not enough:** no collection, or a pause that allocates nothing. With `GOGC=off` the program still ran until the next look, for up to 46 ms.
 
 **What is left.** The lookouts stand down as the stepping thread pauses the program, which it pins only after a search of the family.
 If it is held in between, nobody undoes a SIGCONT until it runs again (`TestAGuardThatIsHeldUpBetweenItsPauseAndItsPinsStillLetsItsProgramWake`).
 To keep them on duty until then was not tried: four more threads would search a large family at each pause, and the timer that kills the guard would run meanwhile.
+By reading, a lookout that has pinned the program and then loses its processor keeps it paused after the lease has resumed.
 A thread that is held during a collection still stops the lookouts, so the guard dies [as a frozen one does](frozen-guard-outlives-lease.md).

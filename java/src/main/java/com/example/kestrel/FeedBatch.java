@@ -30,7 +30,7 @@ public record FeedBatch(
         @SerializedName("changes") CHANGES,
         /** Only the position has moved. */
         @SerializedName("progress") PROGRESS,
-        /** Of no home. One comes first, and another whenever it would differ. */
+        /** Of no home. One comes first, or from now after the homes' SYNCED, and another whenever it would differ. */
         @SerializedName("status") STATUS
     }
 
