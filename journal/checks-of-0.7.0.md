@@ -114,7 +114,6 @@ Leads that nobody has traced:
 - In `audit-feeds` on crowded cores, an heir's first write was saved 16.9 s after a cut.
 - An injected `ENOSPC` on removing a spare log file stops the node.
 - In a fuzzer, two cancelled acquires in a row left the wrong pool.
-- By reading, `feed --from-now --cursor` that is killed within 0.5 s of its first status starts from now again, and so skips the writes between.
 - By reading, a failback takes the heir's own bundle along if both have one label.
 - By reading, a follower that begins on a cluster which awaits its restore stays partial.
 - By reading, history counts 16 KiB for each home and checkpoint, so many busy homes may keep less than the manual says.

@@ -65,6 +65,12 @@ func printFeed(c *connection, feed iter.Seq2[client.FeedBatch, error], file *cur
 		if err != nil {
 			return err
 		}
+		// The first status says that a feed from now has begun, so no restart may begin it again.
+		if batch.Kind == client.FeedStatus && status.Kind == "" {
+			if err := file.save(); err != nil {
+				return err
+			}
+		}
 		if batch.Kind != client.FeedStatus || !sameStatus(batch, status) {
 			if err := c.printBatch(batch); err != nil {
 				return err
@@ -160,6 +166,8 @@ type cursorFile struct {
 	path string
 	// output is where the batches have gone that the cursor covers.
 	output func() io.Writer
+
+	saving sync.Mutex
 	saved  client.Cursor
 
 	mu     sync.Mutex
@@ -191,6 +199,8 @@ func (f *cursorFile) advance(batch client.FeedBatch) {
 }
 
 func (f *cursorFile) save() error {
+	f.saving.Lock()
+	defer f.saving.Unlock()
 	f.mu.Lock()
 	cursor := maps.Clone(f.cursor)
 	f.mu.Unlock()

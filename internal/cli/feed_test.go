@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,19 @@ func TestAFeedOnASlowLinkIsDoneOnceItHasTheWritesFromBeforeItsStart(t *testing.T
 		}
 	}
 	require.NoError(t, printFeed(&connection{command: command}, neverCurrent, &cursorFile{}, true))
+}
+
+// Killed after that status with an empty cursor, a feed from now would start anew and skip the writes between.
+func TestAFeedsCursorIsSavedByItsFirstStatus(t *testing.T) {
+	command := feedCommand()
+	command.SetOut(io.Discard)
+	file := &cursorFile{path: filepath.Join(t.TempDir(), "cursor"), output: command.OutOrStdout}
+	require.NoError(t, file.load())
+	opening := func(yield func(client.FeedBatch, error) bool) {
+		_ = yield(client.FeedBatch{Kind: client.FeedSynced, Home: "home", Position: "begun"}, nil) && yield(client.FeedBatch{Kind: client.FeedStatus}, nil)
+	}
+	require.NoError(t, printFeed(&connection{command: command}, opening, file, false))
+	restarted := &cursorFile{path: file.path}
+	require.NoError(t, restarted.load())
+	require.Equal(t, client.Cursor{"home": "begun"}, restarted.cursor)
 }

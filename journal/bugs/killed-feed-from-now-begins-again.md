@@ -1,0 +1,8 @@
+# A feed from now that was killed at once began again
+
+- **Found by** an independent model-run test, by reading.
+- **Showed:** `feed --from-now --cursor` had printed its first status, and its cursor's file was still empty. After a kill it would start from now again, and skip the writes between.
+- **Cause:** the cursor was saved only every 0.5 s.
+- **Fix:** it is also saved before the first status is printed.
+- **Cost:** one more write of the file at the start.
+- **Test:** `TestAFeedsCursorIsSavedByItsFirstStatus`. The kill itself was not tried on real processes.
