@@ -124,6 +124,7 @@ func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease
 			held, err = w.finishClaim(c)
 		}
 		if err == nil {
+			held.withdrawn.Store(false)
 			held.asked.Store(true)
 			if s.controller.Declines {
 				held.takeUp()

@@ -203,6 +203,7 @@ func (c *claim) reveal() {
 	s, told := c.session, len(c.session.events)
 	c.lease.claim, c.lease.companions = nil, c.mates
 	requested := slices.ContainsFunc(s.claims[c.key], func(other *claim) bool { return other.whole })
+	c.lease.requested = requested
 	s.emit(Granted, c.lease)
 	for _, mate := range c.mates {
 		mate.claim = nil

@@ -24,12 +24,28 @@ type acquireName struct{ id, date uint64 }
 
 // Withdraw undoes the acquire that was granted the lease, for a caller in another program that has given up on its answer.
 // The lease and all that came with it are recalled. Once the controller has finished with them, their records go back as if the
-// acquire had failed. It does nothing to a lease that came in another way, or if another acquire has returned one of the rest.
+// acquire had failed. It does nothing to a lease that came in another way. If another acquire has returned one of the rest,
+// the undoing begins once that is withdrawn too.
 func (l *Lease) Withdraw() {
 	s := l.session
 	s.mu.Lock()
 	defer s.unlock()
-	if l.answers.id == 0 || slices.ContainsFunc(l.companions, func(mate *Lease) bool { return mate.asked.Load() }) {
+	l.withdrawn.Store(true)
+	for _, mate := range append(l.others(), l) {
+		if mate.withdrawn.Load() {
+			mate.undoAcquire()
+		}
+	}
+}
+
+// undoAcquire begins a withdrawal, unless a caller still has something that came with the lease.
+func (l *Lease) undoAcquire() {
+	s, rest := l.session, l.companions
+	if l.requested {
+		// A mate that has answered a request of its own is no companion.
+		rest = slices.Concat(rest, l.others())
+	}
+	if l.answers.id == 0 || slices.ContainsFunc(rest, func(mate *Lease) bool { return mate.asked.Load() && !mate.withdrawn.Load() }) {
 		return
 	}
 	c := &claim{session: s, key: l.key, id: l.answers.id, date: l.answers.date, concluded: true, withdrawn: true, cleared: make(chan struct{})}

@@ -108,6 +108,9 @@ After the last fix (`39848767`) the host withheld little, and these ran once eac
 
 That judge also reports lost writes falsely if its witness's feed ends early, which would explain the flags of the collapsed run. Neither that collapse nor the eviction came again in three runs each.
 
+On `e40f0367` an independent model-run test ran `checked-promises` four times and `checked-history` three times, with 119,000 saved writes and no breach. The longest failover took 12.4 s.
+The later fixes, to withdrawals and to two commands, had no such check.
+
 Leads that nobody has traced:
 
 - A dead owner took 10.4 s to replace while its region was stopping, where the manual says 6 s.
@@ -117,5 +120,6 @@ Leads that nobody has traced:
 - By reading, a failback takes the heir's own bundle along if both have one label.
 - By reading, a follower that begins on a cluster which awaits its restore stays partial.
 - By reading, history counts 16 KiB for each home and checkpoint, so many busy homes may keep less than the manual says.
+- By reading, a follower is not told a closed home's new region after `retire-region`.
 - A followed backup of format 7 was refused by nodes of 0.6.0, through either release's command.
 - The race detector's runtime crashed once in a test on a fake clock. That package's fleets now run on one thread; other packages were not checked.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -99,9 +100,10 @@ func countHomes(homes []*kestrelv1.BackupHome) string {
 	return fmt.Sprintf("%s of %s", overview.Count(records, "record"), overview.Count(len(homes), "home"))
 }
 
-func warningLines(warnings []string) (lines string) {
+func warningLines(warnings []string) string {
+	var lines strings.Builder
 	for _, warning := range warnings {
-		lines += "! " + warning + "\n"
+		fmt.Fprintln(&lines, "!", warning)
 	}
-	return lines
+	return lines.String()
 }

@@ -29,7 +29,10 @@ type beliefs struct {
 	bundles map[bundleName]*bundle
 	// finishing keeps each recalled lease's bundle from being released, even if the lease has ended. It is nil once the program is gone.
 	finishing map[leaseName]func()
-	clock     reading
+	// asking counts the running calls that name each key, and unwanted has the leases whose withdrawal waits for them.
+	asking   map[string]int
+	unwanted map[string][]*belief
+	clock    reading
 	// deadline is the last one sent, and latest the highest under which any lease was believed.
 	deadline, latest clock.Instant
 	// doubting says that a lease has been found in doubt since the last full scan began.
@@ -72,6 +75,7 @@ func newBeliefs(out *outbox, opening *request) *beliefs {
 	return &beliefs{
 		out: out, clock: opening.reading(), valuesAhead: opening.Revision > 0,
 		leases: map[leaseName]*belief{}, bundles: map[bundleName]*bundle{}, finishing: map[leaseName]func(){},
+		asking: map[string]int{}, unwanted: map[string][]*belief{},
 	}
 }
 

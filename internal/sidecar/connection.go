@@ -122,10 +122,13 @@ func (c *connection) begin(r *request) error {
 	case ordered != nil:
 		return c.startInOrder(r, func(ctx context.Context) func() (any, error) { return ordered(s, ctx, r) })
 	}
-	return c.start(r, func(ctx context.Context) (any, error) {
-		result, err := call(s, context.WithValue(ctx, callKey{}, r.ID), r)
-		s.beliefs.noteAnswer(r.ID, result)
-		return result, err
+	return c.startInOrder(r, func(ctx context.Context) func() (any, error) {
+		s.beliefs.noteCall(r.Key)
+		return func() (any, error) {
+			result, err := call(s, context.WithValue(ctx, callKey{}, r.ID), r)
+			s.beliefs.noteAnswer(r.ID, r.Key, result)
+			return result, err
+		}
 	})
 }
 

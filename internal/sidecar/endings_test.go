@@ -66,6 +66,36 @@ func aLeaseGoesBackWithTheLastOfItsCalls(s scene) {
 	p.event("released")
 }
 
+func aBundleGoesBackWithTheLastOfItsCalls(s scene) {
+	p := s.program(10 * time.Second)
+	leases := p.take("create", object{"bundle": s.name, "records": map[string][]byte{s.key: {1}, s.key + "2": {2}}})
+	first := p.lastID
+	p.take("acquire", object{"key": leases[1].Key})
+	second := p.lastID
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", first)
+	answer, events := p.answer(p.send("put", leases[1].with(object{})))
+	require.Empty(s, answer.Error)
+	require.Empty(s, events)
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", second)
+	p.event("recalled")
+	p.event("recalled")
+}
+
+func aWithdrawalSparesTheLeaseOfACallThatIsRunning(s scene) {
+	p := s.program(10 * time.Second)
+	for i := range 50 {
+		key := fmt.Sprint(s.key, i)
+		lease := p.take("acquire", object{"key": key})[0]
+		p.lastID++
+		fmt.Fprintf(p.socket, `{"call": "acquire", "id": %d, "key": %q}`+"\n"+`{"call": "withdraw", "id": %d}`+"\n", p.lastID, key, p.lastID-1)
+		_, events := p.answer(p.lastID)
+		require.Empty(s, events)
+		answer, events := p.answer(p.send("put", lease.with(object{})))
+		require.Empty(s, answer.Error)
+		require.Empty(s, events)
+	}
+}
+
 func aLargeBundlesValuesGoAhead(s scene) {
 	rival, values := s.rival(client.Controller{}), map[string][]byte{}
 	for i := range 40 {

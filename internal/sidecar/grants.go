@@ -1,8 +1,6 @@
 package sidecar
 
 import (
-	"slices"
-
 	"example.com/kestrel/client"
 )
 
@@ -96,35 +94,4 @@ func (t *beliefs) acquired(leases ...*client.Lease) (grants []grant) {
 		})
 	}
 	return grants
-}
-
-// noteAnswer remembers which call a lease has answered, if a result has one.
-func (t *beliefs) noteAnswer(call uint64, result any) {
-	if placed, isObject := result.(object); isObject {
-		result = placed["leases"]
-	}
-	grants, _ := result.([]grant)
-	if len(grants) == 0 {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if b := t.leases[grants[0].leaseName]; b != nil && !b.kept {
-		if b.askers = append(b.askers, call); len(b.askers) > mostCalls {
-			b.askers, b.kept = nil, true
-		}
-	}
-}
-
-// withdraw gives back what a call was granted, unless another that is not withdrawn has been given it too.
-func (t *beliefs) withdraw(call uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, b := range t.leases {
-		if at := slices.Index(b.askers, call); at >= 0 {
-			if b.askers = slices.Delete(b.askers, at, at+1); len(b.askers) == 0 {
-				b.lease.Withdraw()
-			}
-		}
-	}
 }

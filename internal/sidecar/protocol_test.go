@@ -45,6 +45,8 @@ func TestProtocol(t *testing.T) {
 		"scan":           aScanExpiresWithItsReports,
 		"withdraw":       aWithdrawalGivesTheWholeBundleBack,
 		"withdraw-twice": aLeaseGoesBackWithTheLastOfItsCalls,
+		"withdraw-late":  aWithdrawalSparesTheLeaseOfACallThatIsRunning,
+		"withdraw-mates": aBundleGoesBackWithTheLastOfItsCalls,
 		"withdraw-held":  aWithdrawalLeavesWhatWasHeldBefore,
 		"large-bundle":   aLargeBundlesValuesGoAhead,
 		"stop-in-work":   aStoppingSidecarWaitsForTheWork,

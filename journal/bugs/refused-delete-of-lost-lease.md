@@ -8,3 +8,4 @@
 - **Test:** `TestAHandoffOrDeleteThatFailsAfterItsLeaseIsLostIsFenced`.
 A lease that is refused in doubt and only then lost [still has no event](handoff-unknown-stays.md), as promised, and `Lease.Err` tells of it.
 By reading, the drills' load would have written on in that case too. It now records the loss there, which the checker judges like any other.
+A model-made review found that as strict on safety. It would now miss a lease that resumes and is then lost with neither event, if a fault excuses the loss. No test runs that branch of the load.

@@ -7,4 +7,4 @@
 - **Cost:** 8 bytes for each acquire of a held lease, up to as many as a connection may run at once. Beyond that the lease is kept.
 - **Tests:** `TestProtocol/withdraw-twice`, and the case `sidecar/two-failed-acquires-keep-record`, which now keeps 0 of 459.
 
-**Lead:** by reading, two withdrawn acquires of different records of one bundle keep it. That did not show in 2,468 failed calls.
+This fix [uncovered another bug](failed-acquire-ends-anothers-lease.md).

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,6 +67,30 @@ func TestClosedHomesHoldUpNoOpenOneOfTheirCell(t *testing.T) {
 		})
 		require.Equal(t, open, len(synced))
 		require.EqualValues(t, closed, all[len(all)-1].Behind)
+	})
+}
+
+// This is a known issue. The old cell answers for a home that has moved as for a closed one, and only a turn would find the new cell.
+func TestAHomeThatItsCellDisownsStillWaitsBehindClosedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const homes = 2 * feedTurns
+		f, tried := newFedFleet(t, 0), sync.Map{}
+		for i := range homes {
+			f.config.Caller.Table().SetHome(fmt.Sprint("disowned", i), nearCell, 0)
+		}
+		f.amend = func(query *wire.Query, answer *wire.Answer) {
+			if prefix := query.GetList().GetPrefix(); strings.HasPrefix(prefix, "disowned") {
+				tried.Store(prefix, true)
+				answer.Code = wire.Code_WRONG_CELL
+			}
+			for _, part := range answer.Parts {
+				part.Code = wire.Code_WRONG_CELL
+			}
+		}
+		_, _ = f.feedFor(3*time.Second, &kestrelv1.FeedRequest{})
+		untried := homes
+		tried.Range(func(_, _ any) bool { untried--; return true })
+		require.InDelta(t, homes-feedTurns, untried, cellTurns)
 	})
 }
 
