@@ -203,7 +203,11 @@ func (c *claim) reveal() {
 	s, told := c.session, len(c.session.events)
 	c.lease.claim, c.lease.companions = nil, c.mates
 	requested := slices.ContainsFunc(s.claims[c.key], func(other *claim) bool { return other.whole })
-	c.lease.requested = requested
+	for _, grant := range c.lot {
+		if grant.Key != c.key {
+			c.lease.cameWith = append(c.lease.cameWith, fenced{grant.Key, Fence(grant.Fence)})
+		}
+	}
 	s.emit(Granted, c.lease)
 	for _, mate := range c.mates {
 		mate.claim = nil

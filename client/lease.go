@@ -19,9 +19,9 @@ type Lease struct {
 	pushed      bool
 	// companions came with this lease in answer to its acquire.
 	companions []*Lease
-	// requested says that it came in answer to a request, and so with all of its bundle.
-	requested bool
-	kept      sync.Once
+	// cameWith names the other grants of its lot, which may have answered acquires of their own.
+	cameWith []fenced
+	kept     sync.Once
 	// answers names the acquire that was granted the lease, if any. The session's lock guards it.
 	answers acquireName
 	// asked says that an acquire has returned the lease, even if it was pushed, and withdrawn that Withdraw has been called since.

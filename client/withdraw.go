@@ -40,10 +40,11 @@ func (l *Lease) Withdraw() {
 
 // undoAcquire begins a withdrawal, unless a caller still has something that came with the lease.
 func (l *Lease) undoAcquire() {
-	s, rest := l.session, l.companions
-	if l.requested {
-		// A mate that has answered a request of its own is no companion.
-		rest = slices.Concat(rest, l.others())
+	s, rest := l.session, slices.Clone(l.companions)
+	for _, name := range l.cameWith {
+		if mate := s.leases[name.key]; mate != nil && mate.fence == name.fence && mate.ended == nil {
+			rest = append(rest, mate)
+		}
 	}
 	if l.answers.id == 0 || slices.ContainsFunc(rest, func(mate *Lease) bool { return mate.asked.Load() && !mate.withdrawn.Load() }) {
 		return

@@ -109,7 +109,7 @@ After the last fix (`39848767`) the host withheld little, and these ran once eac
 That judge also reports lost writes falsely if its witness's feed ends early, which would explain the flags of the collapsed run. Neither that collapse nor the eviction came again in three runs each.
 
 On `e40f0367` an independent model-run test ran `checked-promises` four times and `checked-history` three times, with 119,000 saved writes and no breach. The longest failover took 12.4 s.
-The later fixes, to withdrawals and to two commands, had no such check.
+One more run of `checked-promises` passed on `0a5c4926`. The last fix to withdrawals had no such check.
 
 Leads that nobody has traced:
 

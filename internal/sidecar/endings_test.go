@@ -81,6 +81,22 @@ func aBundleGoesBackWithTheLastOfItsCalls(s scene) {
 	p.event("recalled")
 }
 
+// This is a known issue: the cell takes all of a session's records with one label for one bundle.
+func aWithdrawalStillRecallsAnEarlierLeaseWithTheLabel(s scene) {
+	_, err := s.rival(client.Controller{Capacity: 100}).CreateBundle(s.Context(), s.name, map[string][]byte{s.key: {1}, s.key + "2": {2}})
+	require.NoError(s, err)
+	p := s.program(10 * time.Second)
+	own := p.take("acquire", object{"key": s.key + "-own", "bundle": s.name})[0]
+	p.take("request", object{"key": s.key})
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
+	for _, recall := range []message{p.event("recalled"), p.event("recalled")} {
+		p.send("finished", recall.with(object{}))
+	}
+	p.event("released")
+	p.event("released")
+	require.Equal(s, own.Key, p.event("recalled").Key)
+}
+
 func aWithdrawalSparesTheLeaseOfACallThatIsRunning(s scene) {
 	p := s.program(10 * time.Second)
 	for i := range 50 {
