@@ -6,13 +6,13 @@ import (
 	"iter"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -61,7 +61,7 @@ func statuses(t *testing.T, c *client.Client, options ...client.FeedOption) func
 func TestAFeedSaysItIsBehindWhenItsStatusesStopOrComeLate(t *testing.T) {
 	// At 0.6 s each, the statuses queue up in the link, and the 25th is 3 s late.
 	for delay, within := range map[time.Duration]time.Duration{time.Hour: client.FeedCurrentFor, 600 * time.Millisecond: 16 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			next := statuses(t, dialReadNodes(t, feeding(func(ctx context.Context, _ *kestrelv1.FeedRequest, status *kestrelv1.FeedBatch) {
 				if status.MadeMs > 1 {
 					sleep.For(ctx, delay)
@@ -78,7 +78,7 @@ func TestAFeedSaysItIsBehindWhenItsStatusesStopOrComeLate(t *testing.T) {
 }
 
 func TestAnUndatedStatusCountsOnlyWhileItsNodeCanReadTheHomes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cut := time.Now().Add(time.Minute)
 		undated := feeding(func(_ context.Context, _ *kestrelv1.FeedRequest, status *kestrelv1.FeedBatch) { status.MadeMs = 0 })
 		next := statuses(t, dialReadNodes(t, func(ctx context.Context) error {
@@ -99,7 +99,7 @@ func TestAnUndatedStatusCountsOnlyWhileItsNodeCanReadTheHomes(t *testing.T) {
 }
 
 func TestAnUndatedStatusStillCountsWithOnlySomeOfManyHomesRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var reads atomic.Int64
 		undated := feeding(func(_ context.Context, _ *kestrelv1.FeedRequest, status *kestrelv1.FeedBatch) { status.MadeMs = 0 })
 		c := dialReadNodes(t, func(ctx context.Context) error {
@@ -126,7 +126,7 @@ func TestAnUndatedStatusStillCountsWithOnlySomeOfManyHomesRead(t *testing.T) {
 
 func TestAFeedStaysCurrentThoughItsNodesClockDrifts(t *testing.T) {
 	for _, rate := range []float64{0.9991, 1.01} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			next := statuses(t, dialReadNodes(t, feeding(func(_ context.Context, _ *kestrelv1.FeedRequest, status *kestrelv1.FeedBatch) {
 				status.MadeMs, status.AgeMs = 1+uint64(rate*float64(status.MadeMs)), 1900
 			})))
@@ -138,7 +138,7 @@ func TestAFeedStaysCurrentThoughItsNodesClockDrifts(t *testing.T) {
 }
 
 func TestAFeedLeavesANodeThatCannotReadSomeHomes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		halfCut := feeding(func(_ context.Context, _ *kestrelv1.FeedRequest, status *kestrelv1.FeedBatch) {
 			if status.Behind, status.Unreachable = 1, []string{"c"}; status.MadeMs == 1 {
 				status.FromNowHomes = []string{"a", "b", "c"}

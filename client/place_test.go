@@ -9,12 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -71,7 +71,7 @@ func TestPlacingGetsPastTheBestHostsAndSaysFullOnlyIfItKnows(t *testing.T) {
 		"some have yet to be seen": {hosts: hostsIn("full", 5000), lag: time.Hour, want: ErrRefused},
 		"answers are incomplete":   {incomplete: true, want: ErrRefused},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			search := func(_ context.Context, q Query) (*Answer, error) {
 				hosts := slices.DeleteFunc(slices.Clone(fleet.hosts), func(host Host) bool {
@@ -105,7 +105,7 @@ func TestPlacingWithLittleTimeTriesOtherHomesBesideASilentOne(t *testing.T) {
 		"far full":                    {timeout: 7 * time.Second, host: "far0"},
 		"dead full":                   {timeout: 7 * time.Second, err: ErrUnknown},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			search := func(ctx context.Context, q Query) (*Answer, error) {
 				answer := &Answer{}
 				for home := range strings.FieldsSeq(homes) {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +18,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/bubble"
 )
 
 // readNode answers a read once its fault has returned nil.
@@ -77,7 +77,7 @@ func dialReadNodesBut(t *testing.T, down func(node int) bool, faults ...func(con
 }
 
 func TestASlowReadKeepsItsWholeTimeAndMovesNoSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow := func(ctx context.Context) error {
 			select {
 			case <-ctx.Done():
@@ -99,7 +99,7 @@ func TestASlowReadKeepsItsWholeTimeAndMovesNoSession(t *testing.T) {
 func TestLateReadsAllGoToAnotherNodeOnlyIfThatAnswers(t *testing.T) {
 	const reads = 50
 	for _, prompt := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			hang := func(ctx context.Context) error {
 				<-ctx.Done()
 				return ctx.Err()
@@ -129,7 +129,7 @@ func TestLateReadsAllGoToAnotherNodeOnlyIfThatAnswers(t *testing.T) {
 }
 
 func TestAReadPastANodeThatIsDownMovesNoSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var back atomic.Bool
 		first := func(context.Context) error { return status.Error(codes.ResourceExhausted, "the first node") }
 		c := dialReadNodesBut(t, func(node int) bool { return node == 0 && !back.Load() }, first, context.Cause)
@@ -143,7 +143,7 @@ func TestAReadPastANodeThatIsDownMovesNoSession(t *testing.T) {
 }
 
 func TestAWatchGoesPastANodeThatIsDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cutOff := func(context.Context) error { return status.Error(codes.ResourceExhausted, "no majority") }
 		c := dialReadNodesBut(t, func(node int) bool { return node == 1 }, cutOff, cutOff, context.Cause)
 		for change, err := range c.Watch(t.Context(), key, client.Now) {
@@ -179,7 +179,7 @@ func TestReadsLeaveANodeThatDoesNotServeThem(t *testing.T) {
 	for faultName, fault := range faults {
 		for readName, read := range reads {
 			t.Run(faultName+" "+readName, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					c := dialReadNodes(t, fault, context.Cause)
 					require.NoError(t, read(t.Context(), c))
 					began := time.Now()

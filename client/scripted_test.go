@@ -19,6 +19,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -288,7 +289,7 @@ type dialer = func(context.Context, string) (net.Conn, error)
 func playThrough(t *testing.T, controller client.Controller, addrs []string, network func(context.Context, string, dialer) (net.Conn, error),
 	script func(*scene), options ...client.Option,
 ) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &scene{T: t}
 		for site, n := range map[string]**scriptedNode{"site": &s.a, "other": &s.b} {
 			*n = &scriptedNode{

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/bubble"
 )
 
 // quietNode serves health only. Its watch is a call that says nothing after its first answer.
@@ -44,7 +45,7 @@ func (c freezable) Write(data []byte) (int, error) {
 }
 
 func withQuietNode(t *testing.T, script func(*testing.T, *quietNode), options ...grpc.ServerOption) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, listener, server := &quietNode{Server: health.NewServer()}, bufconn.Listen(1<<16), grpc.NewServer(options...)
 		healthpb.RegisterHealthServer(server, n)
 		go func() { _ = server.Serve(listener) }()

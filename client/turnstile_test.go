@@ -3,12 +3,13 @@ package client
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/kestrel/internal/lab/bubble"
 )
 
 func TestAReadOfAStoppedCellLeavesTheTurnToOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		gate := newTurnstile()
 		swamped, recovered := context.WithCancel(t.Context())
 		go func() {

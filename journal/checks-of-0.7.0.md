@@ -122,4 +122,3 @@ Leads that nobody has traced:
 - By reading, history counts 16 KiB for each home and checkpoint, so many busy homes may keep less than the manual says.
 - By reading, a follower is not told a closed home's new region after `retire-region`.
 - A followed backup of format 7 was refused by nodes of 0.6.0, through either release's command.
-- The race detector's runtime crashed once in a test on a fake clock. That package's fleets now run on one thread; other packages were not checked.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +16,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/stream"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
@@ -108,7 +108,7 @@ func TestAFrozenHomeEndsUpInExactlyOneCell(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s, target := frozenHome(t)
 				target.setLoss(test.lose)
 				ctx, stop := context.WithCancel(t.Context())
@@ -164,7 +164,7 @@ func frozenHome(t *testing.T) (*Steward, *lossyCell) {
 }
 
 func TestALeaderThatStepsDownLeavesItsMoveToTheNext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, target := frozenHome(t)
 		leading, stepDown := context.WithCancel(t.Context())
 		target.setLoss(func(*wire.MoveStep) (request, reply bool) {

@@ -2,11 +2,11 @@ package steward
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -19,7 +19,7 @@ func TestTheSitesOfASealedMapAreOffDuty(t *testing.T) {
 }
 
 func TestASiteHoldsTheRecordsOfAHomeThatIsMoving(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, _ := frozenHome(t)
 		held := func() map[string]uint64 {
 			held, err := s.heldIn(t.Context(), []group.ID{firstCell}, []string{"r0-s0", "r1-s0"})

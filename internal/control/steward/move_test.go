@@ -4,13 +4,13 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
@@ -54,7 +54,7 @@ func prepareMove(t *testing.T, silent func(warmed bool) bool) (ready func(contex
 
 func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 	for _, dies := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ready := prepareMove(t, func(warmed bool) bool { return warmed && dies })
 			if err := ready(t.Context()); dies {
 				require.ErrorIs(t, err, route.ErrRefused)
@@ -67,7 +67,7 @@ func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 
 // The time runs out while the target's answer is on its way.
 func TestAMoveThatRunsOutOfTimeDoesNotBlameItsTarget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		ready := prepareMove(t, func(warmed bool) bool {

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +13,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/core/stream"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
@@ -112,7 +112,7 @@ func (n coldNetwork) Handle(kind transport.Kind, handler transport.Handler) {
 func withFleet(t *testing.T, test func(*fleet)) { withFleetOf(t, 4, false, test) }
 
 func withFleetOf(t *testing.T, regionSites int, cold bool, test func(*fleet)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := &fleet{t: t, hub: transporttest.NewHub(), networks: map[string]transport.Network{}, leader: oldLeader, term: 1, applied: 100}
 		f.intakes, f.window = map[string]*stream.Intake{}, 8<<20
 		f.result = func(delivery) *wire.Result { return &wire.Result{} }

@@ -5,10 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/lab/bubble"
 )
 
 func TestASilentHandshakeHoldsUpNoOther(t *testing.T) {
@@ -25,7 +26,7 @@ func TestASilentHandshakeHoldsUpNoOther(t *testing.T) {
 }
 
 func TestANodeWithTooManyHandshakesFinishesThoseThatItHasTimeFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const steps, possible = 4, 50
 		var p pacer
 		var all sync.WaitGroup

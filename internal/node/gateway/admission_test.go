@@ -3,12 +3,12 @@ package gateway
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/lab/bubble"
 )
 
 const testRoom, testCost = 12 << 20, 1 << 20
@@ -20,7 +20,7 @@ func fill(r *writeMemory, owner string) {
 }
 
 func TestStreamsOfOneIdentityTakeTurnsAtAFullShare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newWriteMemory(testRoom)
 		p := &pipeline{server: &Server{memory: r}}
 		share := r.join("greedy")
@@ -45,7 +45,7 @@ func TestStreamsOfOneIdentityTakeTurnsAtAFullShare(t *testing.T) {
 }
 
 func TestAStalledCellIsRefusedAtOnceAndLeavesRoomForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newWriteMemory(testRoom)
 		dead, healthy := r.join("dead"), r.join("healthy")
 		fill(r, dead.owner)

@@ -2,20 +2,20 @@ package invitations
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/wire"
 )
 
 func TestAnEarlyAnswerIsUsedHoweverSlowTheCellWas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		attach := &wire.Operation{Kind: &wire.Operation_Attach{Attach: &wire.Attach{}}}
 		i := &Invitation{answers: make(chan *wire.InvitationAnswer, 1), lateAt: time.Now().Add(-time.Second)}
 		for range 64 {
@@ -28,7 +28,7 @@ func TestAnEarlyAnswerIsUsedHoweverSlowTheCellWas(t *testing.T) {
 
 // The record has no writer while its node waits.
 func TestAHandoffSoonGivesUpOnASiteThatDoesNotAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		hub, layout := transporttest.NewHub(), topologytest.Reference(3, 2)
 		defer hub.Close()
 		fleet, network := func() *topology.Topology { return layout }, hub.Join("r0-s0")

@@ -3,17 +3,17 @@ package reads
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/wire"
 )
 
 func TestALargeBatchIsFedBesideAHomeThatAlwaysHasNews(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const batchBytes = 2 << 20
 		f, writtenAt := newFedFleet(t, 0), time.Now().Add(time.Second)
 		f.config.Caller.Table().SetHome("large", nearCell, 0)

@@ -2,7 +2,6 @@ package reads
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -61,7 +61,7 @@ func (m retiringMaps) Atlas() directory.Atlas {
 }
 
 func TestABackupIsToldWhenItsHomesCellPassesToAnotherRegion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const retiredAfter = time.Second
 		f := newFedFleet(t, 0)
 		f.config.Maps = retiringMaps{retiredAt: time.Now().Add(retiredAfter)}

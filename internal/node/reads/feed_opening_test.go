@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +12,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
@@ -35,9 +34,6 @@ type fedFleet struct {
 var nearCell, farCell = group.Cell(1, 1), group.Cell(2, 1)
 
 func newFedFleet(t *testing.T, farAfter time.Duration) *fedFleet {
-	// A fake clock's timers share one context of the race detector, which can crash if two threads fire them at once.
-	threads := runtime.GOMAXPROCS(1)
-	t.Cleanup(func() { runtime.GOMAXPROCS(threads) })
 	fleet, err := topology.Parse([]byte("regions:\n- name: r\n  sites: [{name: a, host: a}, {name: near, host: b}, {name: far, host: c}]\n"))
 	require.NoError(t, err)
 	f := &fedFleet{t: t, farAt: time.Now().Add(farAfter)}
@@ -113,7 +109,7 @@ func (f *fedFleet) feedFor(span time.Duration, request *kestrelv1.FeedRequest) (
 }
 
 func TestAFeedFromNowSaysNothingUntilItsHomesHaveBegun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const slow = 1200 * time.Millisecond
 		all, _ := newFedFleet(t, slow).feed(&kestrelv1.FeedRequest{FromNow: true})
 		require.Equal(t, slow, all[0].after)
@@ -133,7 +129,7 @@ func TestAHomeThatHasYetToBeginIsFlaggedAndHoldsUpNoOtherForLong(t *testing.T) {
 		"resumed": {&kestrelv1.FeedRequest{FromNowHomes: []string{"far", "near"}}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				all, _ := newFedFleet(t, 12*time.Second).feed(call.request)
 				synced := map[string]time.Duration{}
 				for _, batch := range all {
@@ -154,7 +150,7 @@ func TestAHomeThatHasYetToBeginIsFlaggedAndHoldsUpNoOtherForLong(t *testing.T) {
 }
 
 func TestAFeedFromNowIsRefusedIfItsHomesCannotAllBeginAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFedFleet(t, 0)
 		const homes = 100
 		for i := range homes - 2 {

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -41,7 +41,7 @@ func TestOnlySomeHomesCatchUpAtOnceAndADeadCellHoldsUpNoOther(t *testing.T) {
 }
 
 func TestClosedHomesHoldUpNoOpenOneOfTheirCell(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const closed, open = 2 * feedTurns, 3 * cellTurns
 		f := newFedFleet(t, 0)
 		for i := range closed {
@@ -72,7 +72,7 @@ func TestClosedHomesHoldUpNoOpenOneOfTheirCell(t *testing.T) {
 
 // This is a known issue. The old cell answers for a home that has moved as for a closed one, and only a turn would find the new cell.
 func TestAHomeThatItsCellDisownsStillWaitsBehindClosedOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const homes = 2 * feedTurns
 		f, tried := newFedFleet(t, 0), sync.Map{}
 		for i := range homes {

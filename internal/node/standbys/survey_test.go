@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +15,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
+	"example.com/kestrel/internal/lab/bubble"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/route/routetest"
 	"example.com/kestrel/internal/wire"
@@ -64,7 +64,7 @@ func TestAFarRegionFindsRecordsWithoutAnHeir(t *testing.T) {
 }
 
 func TestAFarRegionLetsNearerOnesReplaceLostHeirsFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v, cell := NewSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
 		v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r4-s0"}
 		standsBy := func(stats *wire.Stats) bool {
@@ -121,7 +121,7 @@ func BenchmarkSurveyor(b *testing.B) {
 
 func TestADeadCellsLastWordOfADrainKeepsNobodyOutOfThePlans(t *testing.T) {
 	for _, survivorAnswers := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			v := NewSurveyor(newSurveyConfig(t, topologytest.Reference(3, 3), "r0-s0"))
 			dead, healthy := group.Cell(1, 1), group.Cell(2, 1)
 			v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r0-s0"}
@@ -156,7 +156,7 @@ func TestALargeRegionWithLateSurveyorsDoesNotSurveyFromEveryNode(t *testing.T) {
 }
 
 func TestALargePoolLeavesNewRecordsToTheirSuccessor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v, cell := NewSurveyor(newSurveyConfig(t, topologytest.Reference(5, 60), "r4-s0")), group.Cell(1, 1)
 		for session := range uint64(60) {
 			v.members[session] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: fmt.Sprint("r4-s", session)}
