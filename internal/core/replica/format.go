@@ -24,12 +24,13 @@ const (
 	Format050 Format = 5
 	Format060 Format = 6
 	Format070 Format = 7
+	Format080 Format = 8
 
 	// BaseFormat is that of a fleet which has turned on no other. Groups are always founded in it, so that founders
 	// of different releases start from the same state.
 	BaseFormat = Format060
 	// CurrentFormat is the newest that this release reads and can write.
-	CurrentFormat = Format070
+	CurrentFormat = Format080
 )
 
 // ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has
