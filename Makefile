@@ -31,7 +31,6 @@ PLUGINS = --plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) \
 # Needs protoc; the plugins are tools of the Go module, and of proto/tools.mod.
 generate:
 	protoc -I proto $(PLUGINS) $(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)
-	protoc $(PLUGINS) experiments/relays/wire/relays.proto
 
 # `make fixture RELEASE=0.6.0` writes a release's data folder, backup and schema, which later releases' tests read.
 fixture:

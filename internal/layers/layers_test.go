@@ -69,11 +69,6 @@ var rules = []struct {
 		direct:    true,
 		forbidden: `(text|html)/template`,
 	},
-	{
-		name:      "nothing depends on an experiment",
-		packages:  `cmd/.*`,
-		forbidden: `experiments/.*`,
-	},
 }
 
 func whole(pattern string) *regexp.Regexp { return regexp.MustCompile("^(" + pattern + ")$") }

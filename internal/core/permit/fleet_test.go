@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/experiments/renewalsim"
+	"example.com/kestrel/internal/lab/permitsim"
 	"example.com/kestrel/internal/shared/limits"
 )
 
-func settledFleet() *renewalsim.Fleet {
-	fleet := renewalsim.New(renewalsim.Shape{Regions: 5, Sites: 40, Cells: 4, Controllers: 3, Near: true, Holds: true, Permits: true})
+func settledFleet() *permitsim.Fleet {
+	fleet := permitsim.New(permitsim.Shape{Regions: 5, Sites: 40, Cells: 4, Controllers: 3})
 	fleet.Run(6 * time.Second)
 	return fleet
 }
