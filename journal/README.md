@@ -82,6 +82,9 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Scale
 
 - [How many sites a cell stores](cell-size.md): small cells against large.
+- [Where the time goes](where-the-time-goes.md): 0.7.0 on 500 machines, beside its limit.
+- [Can every site have its own cell?](a-cell-for-each-site.md): what a cell costs.
+- [Can the values leave the voters?](values-off-the-voters.md): it works, and gains no more than small cells.
 - [Scaling out](scaling-out.md): the first runs across machines.
 - [Permits and the new cells on separate machines](fleets-with-permits.md): the runs of 0.6.0 across machines.
 - [Ten controllers a site, with scattered records](many-controllers.md): a more realistic load.
@@ -175,11 +178,13 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Commands that are interrupted](interrupted-commands.md): kills and full disks.
 - [Are the checks as strict as the promises?](checks-of-0.7.0.md): the same for 0.7.0, and how near the cases come to their limits.
 - [What the code assumes of its libraries, and what overload showed](library-assumptions.md): raft, Pebble and gRPC.
+- [A review of 0.7.0 before a redesign](review-of-0.7.0.md): a model-made review of the design, the checks and the manual.
 - [What the manual leaves out](shorter-manual.md): the mechanisms that were cut from it.
 
 ## Comparisons and old figures
 
 - [Giving etcd its best shot](etcd.md): its tuning and recipes.
+- [Beside sharded stores](sharded-stores.md): Oxia, NATS and Valkey, and what carriers need.
 - [Why MUSIC's design does not scale to this job](why-not-music.md): the closest prior system.
 - [Past runs](past-runs.md): the figures of 0.3.0 and before.
 - [Figures of 0.4.0 and 0.5.0](earlier-figures.md): those that the manual gave until 0.6.0.
