@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -232,20 +231,13 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 			if over = others[unsettled].cleared; others[unsettled].unanswered() {
 				placed = others[unsettled].placed
 			}
-		case len(others) > 0 && w.create != nil:
+		case len(others) > 0 && !w.queue:
 			s.unlock()
-			// Only the cell knows whether the record has been deleted, and the wait ended with it.
-			ctx, cancel := context.WithDeadline(w.ctx, w.deadline)
-			_, err := s.client.Get(ctx, key)
-			cancel()
-			if !errors.Is(err, ErrNotFound) {
-				return nil, nil, cmp.Or(err, failf(ErrExists, "%q exists already", key))
+			if err := w.refusalBehindWait(key); err != nil {
+				return nil, nil, err
 			}
 			over = others[0].cleared
 			s.mu.Lock()
-		case len(others) > 0 && !w.queue:
-			s.unlock()
-			return nil, nil, failf(ErrHeld, "the session is already waiting for %q", key)
 		case len(others) >= maxPlaces && (!w.recall || slices.ContainsFunc(others, (*claim).requests)):
 			w.patient, over = true, others[0].cleared
 		case l != nil:
@@ -265,6 +257,23 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case <-w.ctx.Done():
 		}
 	}
+}
+
+// refusalBehindWait answers a call that will not queue, while another of the session does. Only the cell knows whether
+// the record has been deleted, and that wait ended with it. The result is then nil.
+func (w *waiter) refusalBehindWait(key string) error {
+	ctx, cancel := context.WithDeadline(w.ctx, w.deadline)
+	defer cancel()
+	_, err := w.session.client.Get(ctx, key)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return nil
+	case err != nil:
+		return err
+	case w.create != nil:
+		return failf(ErrExists, "%q exists already", key)
+	}
+	return failf(ErrHeld, "the session is already waiting for %q", key)
 }
 
 func (w *waiter) send(key string) *claim {

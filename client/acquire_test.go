@@ -171,6 +171,7 @@ func TestAQueuedAcquireOutlastsTheTimeoutAndItsAttachment(t *testing.T) {
 		first.queue(at(1, 10, 0))
 		time.Sleep(time.Minute)
 		s.a.expectNothing()
+		s.a.locked(func() { s.a.readable = true })
 		s.is(<-s.tryAcquire(), client.ErrHeld)
 
 		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 11})
@@ -266,6 +267,21 @@ func TestACreateAsksTheCellWhetherARecordThatItsSessionWaitsForExists(t *testing
 		outcome := start(create)
 		time.Sleep(time.Second)
 		s.holds(len(outcome) == 0 && len(queued) == 0, "a call has ended before the session heard of the delete")
+	})
+}
+
+func TestATryBehindAWaitIsNotToldThatADeletedRecordIsHeld(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		start(func() error { _, err := s.session.Acquire(s.Context(), key, client.IfExists()); return err })
+		s.a.next().queue(at(1, 10, 0))
+		try := func() error { _, err := s.session.TryAcquire(s.Context(), key, client.IfExists()); return err }
+		s.a.locked(func() { s.a.readable = true })
+		s.is(try(), client.ErrHeld)
+
+		s.a.locked(func() { s.a.deleted = true })
+		outcome := start(try)
+		time.Sleep(time.Second)
+		s.holds(len(outcome) == 0, "the call has ended before the session heard of the delete")
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // is as slow, a thousand late reads have cost the fleet four more.
 const mostHedges = 4
 
-// read is repeat for a call that changes nothing.
+// read is repeatAt for a call that changes nothing.
 func read[T any](ctx context.Context, c *Client, call func(context.Context, kestrelv1.OwnershipClient) (T, error)) (T, error) {
 	return askAround(ctx, c, func(ctx context.Context, find nodeFinder) (value T, err error) {
 		var at *node

@@ -15,15 +15,38 @@ import (
 	"example.com/kestrel/internal/shared/sleep"
 )
 
-// repeat makes a call that is safe to repeat, on one node after another, until one answers. An
-// error that leaves the outcome open is of the fallback kind.
+// repeat makes a call that is safe to repeat at the client's current node, and again as soon as that
+// is another. A node that is cut off would hold the call while the client's sessions go on elsewhere.
 func (c *Client) repeat(ctx context.Context, fallback error, call func(context.Context, kestrelv1.OwnershipClient) error) error {
-	return c.repeatAt(ctx, c.reach, fallback, call)
+	var at *node
+	find := func(ctx context.Context) (_ *node, err error) {
+		at, err = c.reach(ctx)
+		return at, err
+	}
+	return c.repeatAt(ctx, find, fallback, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		attempt, end := context.WithCancel(ctx)
+		defer end()
+		go func(n *node) {
+			for c.isAt(n) && sleep.For(attempt, retryPause) {
+				continue
+			}
+			end()
+		}(at)
+		return call(attempt, api)
+	})
+}
+
+func (c *Client) isAt(n *node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current == n
 }
 
 // nodeFinder waits for the node that a call should go to next.
 type nodeFinder func(context.Context) (*node, error)
 
+// repeatAt makes a call that is safe to repeat, on one node after another, until one answers. An
+// error that leaves the outcome open is of the fallback kind.
 func (c *Client) repeatAt(ctx context.Context, find nodeFinder, fallback error, call func(context.Context, kestrelv1.OwnershipClient) error) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
