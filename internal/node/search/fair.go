@@ -1,7 +1,6 @@
 package search
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -41,15 +40,4 @@ func (f *fairRate) allow(identity string, count int, now time.Time) bool {
 	}
 	f.used[identity] += count
 	return true
-}
-
-// wait takes one turn, unless ctx would end first.
-func (f *fairRate) wait(ctx context.Context, identity string) error {
-	if err := f.total.Wait(ctx); err != nil {
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.used[identity]++
-	return nil
 }

@@ -14,46 +14,34 @@ import (
 )
 
 const (
-	// rationsPerSecond takes the place of MaxQueriesPerSecond on a machine that is short of CPU. It is
-	// above a site's part of 50,000 queries a second among 3,000, which must never wait for it.
+	// rationsPerSecond is what a node serves however it fares, for about a hundredth of a core. It is above a
+	// site's part of 50,000 queries a second among 3,000, so a fleet's ordinary load never waits.
 	rationsPerSecond = 20
-	rationWait       = 250 * time.Millisecond
-	// On a starved node a query takes a ration for each stallPerRation of its longest stall, up to all that can be saved up.
-	stallPerRation = 25 * time.Millisecond
-	mostRations    = 2 * rationsPerSecond
-	// While search is shed, mostPostponed queries wait for up to longestPostponed, which outlasts the reading of
-	// one stall. They leave one in each postponedStep, so that the end of a shortage brings no burst.
-	mostPostponed    = 16
-	postponedStep    = 500 * time.Millisecond
-	longestPostponed = mostPostponed * postponedStep
+	mostRations      = 2 * rationsPerSecond
+	// longStall is the stall from which a starved node serves nothing beyond its rations.
+	longStall = 250 * time.Millisecond
+	// A query beyond the rations waits for up to longestPostponed. One leaves in each postponedStep, so the end of
+	// a shortage brings no burst, and there is a place for each that could be served in that time.
+	longestPostponed = 8 * time.Second
+	postponedStep    = time.Second / rationsPerSecond
+	mostPostponed    = int(longestPostponed / postponedStep)
 )
 
-// ration leaves a strained machine's CPU to renewals and writes. A caller who asks one query at a
-// time is slowed, and a flood is refused.
+// ration leaves a strained machine's CPU to renewals and writes. A caller who asks much is slowed, and is refused
+// only if its turn would not come in time.
 func (s *Service) ration(ctx context.Context) error {
-	if s.strainedCost(threads.Strain()) > 0 {
-		// Search is shed before anything else. In the end only the odd query is let through, such as an operator's.
-		return s.postponed.await(ctx, sharer(ctx), func() bool {
-			cost := s.strainedCost(threads.Strain())
-			return cost == 0 || s.rations.allow(sharer(ctx), cost, time.Now())
-		})
+	who := sharer(ctx)
+	// A line that is left from a shortage must not hold up new queries.
+	if s.postponed.has(who) && s.unstrained() {
+		return nil
 	}
-	admit := func() bool {
-		if s.rations.allow(sharer(ctx), 1, time.Now()) {
+	return s.postponed.await(ctx, who, func() bool {
+		if s.rations.allow(who, 1, time.Now()) {
 			return true
 		}
 		s.pressed.Store(true)
-		return s.spared()
-	}
-	if admit() {
-		return nil
-	}
-	soon, cancel := context.WithTimeout(ctx, rationWait)
-	defer cancel()
-	if s.rations.wait(soon, sharer(ctx)) == nil {
-		return nil
-	}
-	return s.postponed.await(ctx, sharer(ctx), admit)
+		return s.unstrained()
+	})
 }
 
 // queueFor keeps a flood's queries from standing in front of other identities'.
@@ -72,25 +60,19 @@ func (s *Service) sheds(request *searchwire.Request, waited time.Duration) bool 
 	return waited > maxQueueDelay
 }
 
-// strainedCost is how many rations a query takes while search is shed, and otherwise zero. A scheduler gives a node with
-// little to do all that it asks for. So on a full machine that one sheds too, for the sake of a leader that may be beside it.
-func (s *Service) strainedCost(node strain.Reading) int {
-	switch {
-	case node.Full && s.Behind != nil && s.Behind():
-		return mostRations
-	case node.Starved && node.Longest > rationWait:
-		return min(int(node.Longest/stallPerRation), mostRations)
+// short reports whether every query needs a ration. A scheduler gives a node with little to do all that it asks
+// for. So on a full machine that one rations too, for the sake of a leader that may be beside it.
+func (s *Service) short(node strain.Reading) bool {
+	if node.Starved && node.Longest > longStall {
+		return true
 	}
-	return 0
+	return node.Full && s.Behind != nil && s.Behind()
 }
 
-// unstrained reports whether a new query would be served without a ration.
+// unstrained draws whether a query may be served without a ration.
 func (s *Service) unstrained() bool {
-	return s.strainedCost(threads.Strain()) == 0 && s.spared()
+	return rand.Float64() >= math.Float64frombits(s.strain.Load()) && !s.short(threads.Strain())
 }
-
-// spared draws whether a query is outside the share that must wait for a ration.
-func (s *Service) spared() bool { return rand.Float64() >= math.Float64frombits(s.strain.Load()) }
 
 // postponed is the queue of queries that wait for a shortage to pass. So a brief one costs them only time.
 // Each identity has a line of its own, and the lines take turns.

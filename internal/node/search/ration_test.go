@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,14 +15,50 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-func TestAPunctualNodeShedsSearchOnlyForALeaderThatMayShareItsFullMachine(t *testing.T) {
+func TestAPunctualNodeRationsSearchOnlyForALeaderThatMayShareItsFullMachine(t *testing.T) {
 	behind := false
 	s := &Service{Behind: func() bool { return behind }}
-	require.Zero(t, s.strainedCost(strain.Reading{Full: true}))
-	require.Positive(t, s.strainedCost(strain.Reading{Starved: true, Longest: time.Second}))
+	require.False(t, s.short(strain.Reading{Full: true}))
+	require.True(t, s.short(strain.Reading{Starved: true, Longest: time.Second}))
 	behind = true
-	require.Zero(t, s.strainedCost(strain.Reading{}))
-	require.Equal(t, mostRations, s.strainedCost(strain.Reading{Full: true}))
+	require.False(t, s.short(strain.Reading{}))
+	require.True(t, s.short(strain.Reading{Full: true}))
+}
+
+// askAt has a node that rations every query asked at a steady rate for a minute. It returns the refusals and the longest wait.
+func askAt(t *testing.T, perSecond int) (refused int, longest time.Duration) {
+	s := &Service{rations: newFairRate(rationsPerSecond, mostRations)}
+	s.postponed = newPostponed(s.unstrained)
+	s.strain.Store(math.Float64bits(1))
+	var mu sync.Mutex
+	var queries sync.WaitGroup
+	for range 60 * perSecond {
+		queries.Go(func() {
+			began := time.Now()
+			err := s.ration(t.Context())
+			mu.Lock()
+			defer mu.Unlock()
+			if longest = max(longest, time.Since(began)); err != nil {
+				refused++
+			}
+		})
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	queries.Wait()
+	return refused, longest
+}
+
+func TestALastingShortageRefusesOnlyWhatTheRationsCannotServeInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refused, longest := askAt(t, rationsPerSecond-1)
+		require.Zero(t, refused)
+		require.Zero(t, longest)
+		refused, _ = askAt(t, rationsPerSecond+2)
+		require.Zero(t, refused)
+		refused, longest = askAt(t, 5*rationsPerSecond)
+		require.InEpsilon(t, 60*4*rationsPerSecond, refused, .1)
+		require.LessOrEqual(t, longest, longestPostponed)
+	})
 }
 
 func TestQueriesOutwaitABriefShortageAndLeaveOneByOne(t *testing.T) {
@@ -52,7 +89,7 @@ func TestALongShortageRefusesAFloodAtOnceAndTheRestInTime(t *testing.T) {
 		var refused atomic.Int32
 		var queries sync.WaitGroup
 		began := time.Now()
-		for range 100 {
+		for range 2 * mostPostponed {
 			queries.Go(func() {
 				if queue.await(t.Context(), "a", func() bool { return false }) != nil {
 					refused.Add(1)
@@ -60,9 +97,9 @@ func TestALongShortageRefusesAFloodAtOnceAndTheRestInTime(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		require.EqualValues(t, 100-mostPostponed, refused.Load())
+		require.EqualValues(t, mostPostponed, refused.Load())
 		queries.Wait()
-		require.EqualValues(t, 100, refused.Load())
+		require.EqualValues(t, 2*mostPostponed, refused.Load())
 		require.Equal(t, longestPostponed, time.Since(began))
 		require.NoError(t, queue.await(t.Context(), "a", func() bool { return true }))
 	})
