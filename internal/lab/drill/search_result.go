@@ -93,6 +93,9 @@ func (s *SearchResult) rows() (rows []Row) {
 		add("  "+strings.ReplaceAll(class, "_", "-"), "%v", s.Calm.ByClass[class])
 	}
 	add("  age of reports", "%v; %v%% of answers flagged", s.Calm.Age, s.Calm.IncompletePercent)
+	for _, reason := range slices.Sorted(maps.Keys(s.Calm.Reasons)) {
+		add("  flagged in the calm", "%d: %s", s.Calm.Reasons[reason], reason)
+	}
 	if f := s.Faulty; f.Latency.Count+f.Failed > 0 {
 		add("  from the fault on", "%.0f a second, %d failed; %v; ages up to %v", f.PerSecond, f.Failed, f.Latency, f.Age.Max)
 		add("  flagged from the fault on", "%v%%; %v", f.IncompletePercent, f.Flagged)

@@ -32,6 +32,8 @@ type Answer struct {
 	Error                    string
 	Incomplete, LimitReached bool
 	Count                    int
+	// Reasons says why the answer is incomplete.
+	Reasons []string
 	// Census is nil if the answer had none.
 	Census *Census
 	Totals []Total

@@ -31,6 +31,8 @@ type Period struct {
 	Answered   int64   `json:"answered"`
 	Incomplete int64   `json:"incomplete"`
 	Failed     int64   `json:"failed"`
+	// Reasons counts the incomplete answers that gave each.
+	Reasons map[string]int64 `json:"reasons,omitempty"`
 	// LastError is that of one failed query.
 	LastError string `json:"last_error,omitempty"`
 	// Latencies are by class and run from when the query was due.
@@ -86,6 +88,16 @@ func (p *Period) count(a *Answer, class string) {
 		p.Incomplete++
 		p.Flagged.Merge(latency)
 	}
+	for _, reason := range slices.Compact(slices.Sorted(slices.Values(a.Reasons))) {
+		p.addReason(reason, 1)
+	}
+}
+
+func (p *Period) addReason(reason string, answers int64) {
+	if p.Reasons == nil {
+		p.Reasons = map[string]int64{}
+	}
+	p.Reasons[reason] += answers
 }
 
 func (p *Period) addLatencies(class string, more tally.Durations) {
@@ -121,6 +133,9 @@ func (p *Period) merge(other *Period) {
 	for class, latencies := range other.Latencies {
 		p.addLatencies(class, latencies)
 	}
+	for reason, answers := range other.Reasons {
+		p.addReason(reason, answers)
+	}
 	p.Flagged.Merge(other.Flagged)
 	p.Ages.Merge(other.Ages)
 }
@@ -131,6 +146,7 @@ type Figures struct {
 	Failed            int64                   `json:"failed"`
 	LastError         string                  `json:"last_error,omitempty"`
 	IncompletePercent float64                 `json:"incomplete_percent"`
+	Reasons           map[string]int64        `json:"reasons,omitempty"`
 	Latency           tally.Spread            `json:"ms"`
 	ByClass           map[string]tally.Spread `json:"by_class_ms"`
 	Flagged           tally.Spread            `json:"flagged_ms"`
@@ -141,7 +157,7 @@ type Figures struct {
 func (p *Period) Figures() Figures {
 	f := Figures{
 		Failed: p.Failed, LastError: p.LastError, ByClass: map[string]tally.Spread{},
-		Flagged: p.Flagged.Spread(), Age: p.Ages.Spread(),
+		Reasons: p.Reasons, Flagged: p.Flagged.Spread(), Age: p.Ages.Spread(),
 	}
 	var all tally.Durations
 	for class, latencies := range p.Latencies {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -213,6 +214,11 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	}
 	logged.At, logged.Count = history.At(answer.At), answer.Count
 	logged.Incomplete, logged.LimitReached = answer.Incomplete, answer.LimitReached
+	for _, gap := range answer.Missing {
+		if !slices.Contains(logged.Reasons, gap.Reason) {
+			logged.Reasons = append(logged.Reasons, gap.Reason)
+		}
+	}
 	logged.Census = &searchcheck.Census{Expected: answer.Census.Expected, Silent: answer.Census.Silent, Unreachable: answer.Census.Unreachable}
 	for _, total := range answer.Totals {
 		logged.Totals = append(logged.Totals, searchcheck.Total{Key: total.Key, Hosts: total.Hosts, RAMFree: total.Sums["ram_free"]})

@@ -84,6 +84,9 @@ func (s *Sim) askMix(site *Site, index int) {
 	s.Ask(site, request, func(answer Answer) {
 		logged.At, logged.Returned, logged.Count = s.Now(), s.Now(), answer.Count
 		logged.Incomplete, logged.LimitReached = len(answer.Missing) > 0, answer.LimitReached
+		for _, gap := range answer.Missing {
+			logged.Reasons = append(logged.Reasons, gap.Gap.String())
+		}
 		// The other designs take no census.
 		if _, counts := site.Node.(*KestrelNode); counts {
 			c := answer.Census
