@@ -46,8 +46,8 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 		return result
 	}
 	if s.takeRecord(operation, h, c, result); acquire.Unnumbered && result.Grant != nil {
-		r := s.records[acquire.Key]
-		s.reindex(r, func() { r.unanswered = operation.Opening })
+		r := s.records.find(acquire.Key)
+		s.reindex(r, func() { r.edit().unanswered = operation.Opening })
 	}
 	return result
 }
@@ -60,7 +60,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 		s.createWhole(h, acquire, mine.claim, result)
 		return
 	}
-	r := s.records[acquire.Key]
+	r := s.records.find(acquire.Key)
 	if r == nil {
 		r = s.create(h, acquire.Key)
 	}
@@ -77,7 +77,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 		s.grantLot(r.unownedLot(), mine.claim)
 		result.Code = wire.Code_QUEUED
 	case acquire.Queue && r.orphan && cmp.Or(acquire.Bundle, r.bundle) == r.bundle && s.takesWhole(mine, r.unownedLot()):
-		s.reindex(r, func() { r.queue = append(r.queue, mine) })
+		s.reindex(r, func() { r.edit().queue = append(r.edit().queue, mine) })
 		s.passLot(r.unownedLot(), c)
 		result.Code = wire.Code_QUEUED
 	default:
@@ -97,10 +97,10 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 		s.reindex(mate, func() {
 			mate.commit()
 			if s.has(keptLeasesStay) {
-				mate.formerPool = nil
+				mate.edit().formerPool = nil
 			}
-			if mate.origin, mate.acquired, mate.inherited = "", 0, false; mate.owner.Controller.Failback {
-				mate.origin = mate.owner.origin
+			if mate.edit().origin, mate.acquired, mate.inherited = "", 0, false; mate.owner.Controller.Failback {
+				mate.edit().origin = mate.owner.origin
 			}
 		})
 	}
@@ -109,7 +109,7 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 
 // recallFor makes a request of an acquire that is waiting, which keeps its label and loses no place.
 func (s *State) recallFor(waiting claim, key string) *wire.Result {
-	r, i := s.records[key], -1
+	r, i := s.records.find(key), -1
 	if r != nil {
 		i = slices.IndexFunc(r.queue, func(w waiter) bool { return w.claim == waiting })
 	}
@@ -123,7 +123,7 @@ func (s *State) recallFor(waiting claim, key string) *wire.Result {
 		return result
 	}
 	turn := s.turn(r, mine, i)
-	s.reindex(r, func() { r.queue = slices.Insert(slices.Delete(r.queue, i, i+1), turn, mine) })
+	s.reindex(r, func() { r.edit().queue = slices.Insert(slices.Delete(r.queue, i, i+1), turn, mine) })
 	s.heedRequests(r)
 	return result
 }
@@ -134,17 +134,17 @@ func (s *State) checkAcquire(h *home, acquire *wire.Acquire) *wire.Result {
 		return failure(wire.Code_INVALID, "%v", err)
 	}
 	for _, m := range acquire.Create {
-		if s.records[m.Key] != nil {
+		if s.records.find(m.Key) != nil {
 			return failure(wire.Code_EXISTS, "%q exists already", m.Key)
 		}
 	}
-	r, added := s.records[acquire.Key], max(len(acquire.Create), 1)
+	r, added := s.records.find(acquire.Key), max(len(acquire.Create), 1)
 	switch {
 	case r == nil && acquire.Existing:
 		return failure(wire.Code_NOT_FOUND, "no record %q", acquire.Key)
 	case acquire.Bundle != "" && (r == nil || r.bundle != acquire.Bundle) && !s.bundleTakes(h, acquire.Bundle, acquire.Controller, added):
 		return failure(wire.Code_FULL, "bundle %q would have more than %d records, which is the limit", acquire.Bundle, limits.BundleRecords)
-	case r == nil && len(s.records)+added > maxRecords:
+	case r == nil && s.records.len()+added > maxRecords:
 		return failure(wire.Code_FULL, "the cell has %d records, which is the limit", maxRecords)
 	case r == nil:
 		return cmp.Or(s.refuseCreation(h, acquire), s.refuseRecord(), s.refuseGrowth(acquire.Create))
@@ -205,7 +205,7 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 		result.Code, result.Detail = wire.Code_FULL, "the record's queue is at its limit"
 	default:
 		turn := s.turn(r, mine, len(r.queue))
-		s.reindex(r, func() { r.queue = slices.Insert(r.queue, turn, mine) })
+		s.reindex(r, func() { r.edit().queue = slices.Insert(r.queue, turn, mine) })
 		result.Code, result.Owner = wire.Code_QUEUED, r.ownerName()
 		s.heedRequests(r)
 	}
@@ -305,7 +305,7 @@ func (s *State) tellUnheeded(r *record) {
 // dequeue takes the waiters that match out of a record's queue.
 func (s *State) dequeue(r *record, match func(waiter) bool) {
 	if slices.ContainsFunc(r.queue, match) {
-		s.reindex(r, func() { r.queue = slices.DeleteFunc(r.queue, match) })
+		s.reindex(r, func() { r.edit().queue = slices.DeleteFunc(r.queue, match) })
 	}
 }
 
@@ -326,7 +326,7 @@ func (s *State) pass(r *record, to claim) {
 	label := ""
 	if i := slices.IndexFunc(r.queue, func(w waiter) bool { return w.session == to.session }); i >= 0 {
 		w := r.queue[i]
-		s.reindex(r, func() { r.queue = slices.Delete(r.queue, i, i+1) })
+		s.reindex(r, func() { r.edit().queue = slices.Delete(r.queue, i, i+1) })
 		if to = w.claim; w.bundle != "" && w.bundle != r.bundle && s.bundleTakes(r.home, w.bundle, w.Controller, 1) {
 			label = w.bundle
 		}

@@ -17,7 +17,7 @@ func TestCreationIsAllOrNothing(t *testing.T) {
 	c.expect(wire.Code_INVALID, createBundle(2, "", "h/1", "h/3"))
 	c.expect(wire.Code_INVALID, createBundle(2, "chain", "h/1", "h/1"))
 	c.expect(wire.Code_INVALID, createBundle(2, "chain", "h/1", "other/1"))
-	require.Len(t, c.records, 1)
+	require.Len(t, c.allRecords(), 1)
 
 	c.expect(wire.Code_QUEUED, createBundle(2, "chain", "h/1", "h/3"))
 	c.restart()
@@ -36,7 +36,7 @@ func TestAnAcquireOfAnExistingRecordNeverMakesOne(t *testing.T) {
 	queued := c.expect(wire.Code_QUEUED, existing())
 	c.restart()
 	c.ok(write(&wire.Mutation{Key: "h/a", Fence: fence, Delete: true}))
-	require.Empty(t, c.records)
+	require.Empty(t, c.allRecords())
 	told, _ := c.streamed(2, queued.Attachment, 0)
 	require.Equal(t, wire.Grant_REVOKED, told.Grants[0].Kind)
 }
@@ -76,7 +76,7 @@ func TestACancelledAcquireNeverComesBackToItsCaller(t *testing.T) {
 			inherited := c.held(2) == 1
 			c.ok(standBy(1, 1))
 			c.planAndRecall(1)
-			if c.records["h/a"].recalled {
+			if c.records.find("h/a").recalled {
 				c.letGo("h/a")
 			}
 			if c.command(&wire.Command{Deal: deal(2)}); !inherited {
@@ -124,8 +124,8 @@ func TestANarrowedSessionGivesUpWhatLiesOutside(t *testing.T) {
 	c.ok(afterRenewal(5, within(standBy(2, 10), "*/open/")))
 	c.restart()
 	c.do(afterRenewal(4, within(standBy(2, 10), "h/")))
-	require.True(t, c.records["h/secret/held"].recalled)
-	require.False(t, c.records["h/open/held"].recalled)
+	require.True(t, c.records.find("h/secret/held").recalled)
+	require.False(t, c.records.find("h/open/held").recalled)
 	c.letGo("h/secret/held")
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
 	require.Equal(t, 1, c.held(2))
@@ -175,14 +175,14 @@ func TestAWaitingAcquireBecomesARequestInItsOwnPlace(t *testing.T) {
 	c.expect(wire.Code_NOT_FOUND, recallFor(3, first))
 	c.expect(wire.Code_NOT_FOUND, recallFor(9, first))
 	c.expect(wire.Code_HELD, recallFor(3, second))
-	require.False(t, c.records["h/a"].recalled)
+	require.False(t, c.records.find("h/a").recalled)
 
 	c.ok(recallFor(2, first))
 	c.restart()
-	require.True(t, c.records["h/a"].recalled)
+	require.True(t, c.records.find("h/a").recalled)
 	c.letGo("h/a")
-	require.Equal(t, SessionID(2), c.records["h/a"].owner.id)
-	require.Equal(t, "label", c.records["h/a"].bundle)
+	require.Equal(t, SessionID(2), c.records.find("h/a").owner.id)
+	require.Equal(t, "label", c.records.find("h/a").bundle)
 	c.expect(wire.Code_NOT_FOUND, recallFor(2, first))
-	require.Len(t, c.records["h/a"].queue, 1)
+	require.Len(t, c.records.find("h/a").queue, 1)
 }

@@ -35,7 +35,7 @@ func TestAHandoffGoesToTheNamesakeAtTheSiteThatItImplies(t *testing.T) {
 			c.ok(namesake)
 		}
 		c.do(release(1, &wire.Release{Key: "h/1", Fence: fence, To: test.to, NearOnly: test.nearOnly}))
-		require.Equal(t, test.want, c.records["h/1"].owner.origin, name)
+		require.Equal(t, test.want, c.records.find("h/1").owner.origin, name)
 	}
 }
 
@@ -45,7 +45,7 @@ func TestARecordThatIsHandedIntoAnInheritedBundleFailsBackWithIt(t *testing.T) {
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(3)})
 	c.do(createBundle(2, "label", "h/c"))
 	c.ok(release(2, &wire.Release{Key: "h/c", Fence: c.read("h/c").Fence, To: "d"}))
-	require.Equal(t, "b@site", c.records["h/c"].origin)
+	require.Equal(t, "b@site", c.records.find("h/c").origin)
 }
 
 func TestAHandoffByNamePassesOverADrainedNamesake(t *testing.T) {
@@ -82,7 +82,7 @@ func TestAHandoffToADeadNearNamesakeGoesOnToOneAtAThirdSite(t *testing.T) {
 		}, "e@site"},
 		"not once it has arrived": {"c", func(c *testCell) {
 			heard := standBy(near, 0)
-			heard.GetAttach().Heard = c.records["h/b"].position
+			heard.GetAttach().Heard = c.records.find("h/b").position
 			c.ok(heard)
 			expire(c)
 		}, "e@site"},

@@ -102,11 +102,11 @@ func (s *State) revive(h *home, step *wire.MoveStep) *wire.Result {
 	for _, r := range s.recordsOf(h, maxRecords) {
 		s.reindex(r, func() {
 			if owner := r.parked.owner; owner != nil && r.bundle != "" {
-				r.lastOwner = SessionID(owner.Session)
+				r.edit().lastOwner = SessionID(owner.Session)
 			}
-			r.parked, r.next = &parkedClaims{}, succession{}
+			r.edit().parked, r.edit().next = &parkedClaims{}, succession{}
 			r.recalled, r.inherited, r.together, r.gathering = false, false, false, false
-			r.unanswered, r.withdrawn, r.unheard = 0, false, nil
+			r.edit().unanswered, r.withdrawn, r.edit().unheard = 0, false, nil
 		})
 	}
 	s.events.forget(h)

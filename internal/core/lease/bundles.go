@@ -158,7 +158,7 @@ func (s *State) join(r *record) {
 		return mate.inherited && mate.origin != "" && mate.owner.session == r.owner.session
 	}
 	if i := slices.IndexFunc(r.mates(), owed); i >= 0 && s.has(joinersShareLots) {
-		s.reindex(r, func() { r.origin = r.mates()[i].origin })
+		s.reindex(r, func() { r.edit().origin = r.mates()[i].origin })
 	}
 	s.joinRecall(r)
 }

@@ -66,7 +66,7 @@ func (c *testCell) chainIsAt(owner string) {
 
 func (c *testCell) letGo(keys ...string) {
 	for _, key := range keys {
-		c.ok(release(uint64(c.records[key].owner.id), &wire.Release{Key: key, Fence: c.read(key).Fence, ToPool: true}))
+		c.ok(release(uint64(c.records.find(key).owner.id), &wire.Release{Key: key, Fence: c.read(key).Fence, ToPool: true}))
 	}
 }
 
@@ -91,8 +91,8 @@ func TestEveryPlannedMoveWaitsForTheWholeBundle(t *testing.T) {
 			c.all(standBy(2, 3), standBy(3, 2))
 			begin(c)
 			for _, key := range chain {
-				if c.records[key].held() {
-					require.True(t, c.records[key].recalled)
+				if c.records.find(key).held() {
+					require.True(t, c.records.find(key).recalled)
 					require.Zero(t, c.held(2)+c.held(3), "before %s is released", key)
 					c.letGo(key)
 				}
@@ -178,7 +178,7 @@ func TestRequests(t *testing.T) {
 	stranger := request(4, "h/1")
 	stranger.GetAcquire().Controller.Pool = "other"
 	c.expect(wire.Code_HELD, stranger)
-	require.False(t, c.records["h/1"].recalled)
+	require.False(t, c.records.find("h/1").recalled)
 
 	t.Log("a request that is withdrawn leaves the bundle where it was")
 	withdrawn := request(2, "h/1")
@@ -191,7 +191,7 @@ func TestRequests(t *testing.T) {
 	c.all(request(2, "h/1"), request(3, "h/3"))
 	c.letGo(chain...)
 	c.chainIsAt("c@site")
-	require.True(t, c.records["h/2"].recalled)
+	require.True(t, c.records.find("h/2").recalled)
 	c.letGo(chain...)
 	c.chainIsAt("d@site")
 

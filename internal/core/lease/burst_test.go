@@ -73,8 +73,8 @@ func BenchmarkBurstWrites(b *testing.B) {
 // BenchmarkBurstPushes times the pages that carry a burst's grants, from values that were read ahead.
 func BenchmarkBurstPushes(b *testing.B) {
 	c, deals := darkCell(b)
-	for key, r := range c.records {
-		c.ok(write(&wire.Mutation{Key: key, Fence: uint64(r.fence), Value: make([]byte, 1024)}))
+	for _, r := range c.recordsOf(c.homes["h"], burstRecords) {
+		c.ok(write(&wire.Mutation{Key: r.key, Fence: uint64(r.fence), Value: make([]byte, 1024)}))
 	}
 	c.Save()
 	for owner := range SessionID(burstOwners) {

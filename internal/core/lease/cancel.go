@@ -22,7 +22,7 @@ func (s *State) grantLabelled(r *record, to claim, how way, label string) {
 		s.setBundle(r, label)
 	}
 	if s.grant(r, to, how); to.acquire != 0 && s.has(fullCancels) {
-		r.provisional, r.before = true, compact(before)
+		r.provisional, r.edit().before = true, compact(before)
 		s.join(r)
 	}
 }
@@ -44,7 +44,7 @@ func (s *State) keepPool(lot []*record) {
 // outlastCancel has a record keep its present pool if its last acquire is cancelled.
 func (s *State) outlastCancel(r *record) {
 	if r.provisional && r.before.GetPool() != r.pool {
-		r.before = detached(cmp.Or(r.before, &wire.Before{}))
+		r.edit().before = detached(cmp.Or(r.before, &wire.Before{}))
 		r.before.Pool = r.pool
 		s.unsaved.record(r)
 	}
@@ -62,7 +62,7 @@ func (s *State) sharePool(undone *record, lot []*record) {
 	}
 	for _, r := range lot {
 		if r.pool != pool {
-			s.reindex(r, func() { r.pool = pool })
+			s.reindex(r, func() { r.edit().pool = pool })
 		}
 	}
 }
@@ -76,7 +76,11 @@ func compact(before *wire.Before) *wire.Before {
 }
 
 // commit makes what the last acquire did to the record final.
-func (r *record) commit() { r.provisional, r.before = false, nil }
+func (r *record) commit() {
+	if r.provisional = false; r.before != nil {
+		r.edit().before = nil
+	}
+}
 
 func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) *wire.Result {
 	id := SessionID(operation.Session)
@@ -88,7 +92,7 @@ func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) 
 	} else {
 		s.keepReceipt(cancel.Acquire, cancelledIn(h))
 	}
-	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
+	r, cancelled := s.records.find(cancel.Key), claim{s.sessions[id], cancel.Acquire}
 	mine := func(w waiter) bool { return w.claim == cancelled }
 	result := &wire.Result{Late: s.has(fullCancels) && (r == nil || !slices.ContainsFunc(r.queue, mine))}
 	if cancel.Acquire == 0 {
@@ -127,7 +131,7 @@ func (s *State) cancel(operation *wire.Operation, h *home, cancel *wire.Cancel) 
 	for _, r := range leaving {
 		if lastOwner != 0 && r.owner.session == nil && !r.gathering {
 			// It rejoins the lot that the acquire took it from, with all that has waited for it.
-			s.reindex(r, func() { r.lastOwner = lastOwner })
+			s.reindex(r, func() { r.edit().lastOwner = lastOwner })
 		}
 	}
 	return result
@@ -148,7 +152,7 @@ func (s *State) returnedTo(id SessionID, r *record) uint64 {
 
 // forgetOrigin keeps the undoing of a later grant from putting a cancelled acquire's origin back.
 func (s *State) forgetOrigin(r *record, acquire uint64) {
-	for _, kept := range []**wire.Before{&r.before, &r.unheard} {
+	for _, kept := range []**wire.Before{&r.edit().before, &r.edit().unheard} {
 		if (*kept).GetAcquired() == acquire {
 			*kept = detached(*kept)
 			(*kept).Origin, (*kept).Acquired = "", 0
@@ -178,14 +182,14 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 	strayed := unused && r.held() && !returned && before.GetPool() != "" && before.GetPool() != r.pool
 	lot, pool := s.lotOf(r), r.pool
 	s.reindex(r, func() {
-		if r.origin, r.acquired = "", 0; r.next.to == caller {
-			r.next = succession{}
+		if r.edit().origin, r.acquired = "", 0; r.next.to == caller {
+			r.edit().next = succession{}
 		}
 		if unused && (returned || strayed || !r.held() && s.has(fullCancels)) {
-			r.pool = before.GetPool()
+			r.edit().pool = before.GetPool()
 		}
 		if unused {
-			r.origin, r.acquired = before.GetOrigin(), before.GetAcquired()
+			r.edit().origin, r.acquired = before.GetOrigin(), before.GetAcquired()
 		}
 		if r.provisional = false; !granted {
 			r.commit()
@@ -198,7 +202,7 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 	if unused && s.has(fullCancels) && r.bundle != before.GetBundle() && (granted || !r.held() && !r.gathering) {
 		s.regather(r, func() {
 			s.setBundle(r, before.GetBundle())
-			r.lastOwner = SessionID(before.GetLastOwner())
+			r.edit().lastOwner = SessionID(before.GetLastOwner())
 		})
 	}
 	if !granted && r.pool != pool && s.has(lateCancelsKeepLots) {

@@ -91,12 +91,12 @@ func TestACancelPutsBackWhatItsGrantOverwrote(t *testing.T) {
 			since(c)
 			c.restart()
 			c.ok(cancel(2, "h/a", refused.Id))
-			if r := c.records["h/a"]; r.recalled {
+			if r := c.records.find("h/a"); r.recalled {
 				c.letGo("h/a")
 			} else {
 				require.Equal(t, "old", r.bundle)
 			}
-			require.Equal(t, "b@site", c.records["h/a"].origin)
+			require.Equal(t, "b@site", c.records.find("h/a").origin)
 			c.ok(standBy(6, 1))
 			c.command(&wire.Command{Deal: deal(6)})
 			require.Equal(t, 1, c.held(6))
@@ -175,7 +175,7 @@ func TestAHomeThatIsAddedAfterARestoreRepeatsNoRevision(t *testing.T) {
 
 // chainHasOneHeir lets a standby of each pool inherit, and requires that of the given pool to have the chain.
 func (c *testCell) chainHasOneHeir(pool string) {
-	c.letGo(slices.DeleteFunc(slices.Clone(chain), func(key string) bool { return !c.records[key].recalled })...)
+	c.letGo(slices.DeleteFunc(slices.Clone(chain), func(key string) bool { return !c.records.find(key).recalled })...)
 	other := standBy(6, 3)
 	other.GetAttach().Controller.Pool = "tools"
 	c.all(standBy(4, 3), other)
@@ -249,11 +249,11 @@ func TestACancelStopsTheCopyOfItsAcquireThatAnotherNodeStillHas(t *testing.T) {
 func TestACancelBetweenAnExpiryAndItsDealLeavesNoFailback(t *testing.T) {
 	c, failed := newCell(t), inPool("tools", acquire(1, "h/1"))
 	c.ok(failed)
-	require.NotEmpty(t, c.records["h/1"].origin)
+	require.NotEmpty(t, c.records.find("h/1").origin)
 	c.expect(wire.Code_QUEUED, acquire(2, "h/1"))
 	c.command(&wire.Command{Expire: c.expiry(1)})
 	c.ok(cancel(1, "h/1", failed.Id))
 	require.Equal(t, "c@site", c.read("h/1").Owner)
 	c.expires(2)
-	require.Empty(t, c.records["h/1"].origin)
+	require.Empty(t, c.records.find("h/1").origin)
 }

@@ -97,6 +97,6 @@ func (s *State) listHoldings(prefixes []string, stats *wire.Stats) {
 	for _, holdings := range stats.Holdings {
 		holdings.Lots = tallies[holder{holdings.Site, holdings.Pool}].lots
 	}
-	stats.HoldingsComplete = looked == len(s.records)
+	stats.HoldingsComplete = looked == s.records.len()
 	s.effort += looked * scannedEffort
 }

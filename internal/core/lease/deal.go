@@ -64,6 +64,7 @@ func (s *State) deal(named *wire.Deal) {
 		d.pack(records, s.plainLot)
 	}
 	for _, r := range s.largestFirst(records) {
+		s.records.share()
 		lot, keeper := s.plainLot(r)
 		switch {
 		case lot == nil || onlySettle:
@@ -222,6 +223,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 		if !r.orphan || dealt >= budget {
 			continue
 		}
+		s.records.share()
 		lot, keeper := []*record{r}, (*session)(nil)
 		if r.bundle != "" {
 			if first := r.mates()[0]; !s.has(bundleLots) && tried[first] {

@@ -16,7 +16,7 @@ func (s *State) decline(r *record, fences []uint64) {
 		return
 	}
 	for _, mate := range lot {
-		s.reindex(mate, func() { mate.pool, mate.formerPool = *mate.formerPool, nil })
+		s.reindex(mate, func() { mate.edit().pool, mate.edit().formerPool = *mate.formerPool, nil })
 		s.outlastCancel(mate)
 	}
 }

@@ -55,7 +55,7 @@ func (s *State) sendOffDutyWaitersBack(r *record) {
 		return
 	}
 	for _, mate := range matching(s.heldLot(r), awaited) {
-		mate.queue = sentBack(mate.queue, func(w waiter) bool { return s.offDuty(w.session) })
+		mate.edit().queue = sentBack(mate.queue, func(w waiter) bool { return s.offDuty(w.session) })
 		s.unsaved.record(mate)
 	}
 }

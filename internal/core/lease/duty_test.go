@@ -100,7 +100,7 @@ func TestAControllersOwnAcquireDoesNotStopItsFailback(t *testing.T) {
 				}
 			}
 			c.planAndRecall(10)
-			require.Equal(t, !rival, c.records[keys[0]].recalled, keys)
+			require.Equal(t, !rival, c.records.find(keys[0]).recalled, keys)
 			if !rival {
 				c.letGo(keys...)
 				require.Subset(t, []string{"b@site"}, c.owners(keys...))

@@ -44,11 +44,11 @@ func TestAnEvacuationMovesEachRecordOnce(t *testing.T) {
 		c.ok(&wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Sites: []string{"s1", "s2", "s3"}, OffDuty: true}}})
 		step := func(command func()) {
 			fences := map[string]Fence{}
-			for key, r := range c.records {
+			for key, r := range c.allRecords() {
 				fences[key] = r.fence
 			}
 			command()
-			for key, r := range c.records {
+			for key, r := range c.allRecords() {
 				if r.fence != fences[key] {
 					moves[key]--
 					require.Greater(t, r.owner.id, SessionID(3), key)
@@ -91,15 +91,15 @@ func TestAnHeirGoesBeforeDrainedWaitersOnlyWhileItLivesAndHasRoom(t *testing.T) 
 	for range 3 {
 		c.planAndRecall(10)
 	}
-	require.False(t, c.records["h/3"].recalled, "the heir's room is spoken for")
+	require.False(t, c.records.find("h/3").recalled, "the heir's room is spoken for")
 
 	c.ok(release(owner, &wire.Release{Key: "h/1", Fence: fences["h/1"], ToPool: true}))
-	require.EqualValues(t, heir, c.records["h/1"].owner.id)
+	require.EqualValues(t, heir, c.records.find("h/1").owner.id)
 	require.Len(t, c.read("h/1").Queue, 1, "the waiter keeps its place")
 
 	c.command(&wire.Command{Expire: c.expiry(heir)})
 	c.ok(release(owner, &wire.Release{Key: "h/2", Fence: fences["h/2"], ToPool: true}))
-	require.EqualValues(t, waiter, c.records["h/2"].owner.id)
+	require.EqualValues(t, waiter, c.records.find("h/2").owner.id)
 }
 
 func retirePool(force bool) *wire.Operation {
@@ -119,7 +119,7 @@ func TestRetiringAPoolFreesItsOrphansAndChangesNothingElse(t *testing.T) {
 			force := rapid.Bool().Draw(t, "force")
 			refused := !force && slices.ContainsFunc(c.attached, func(s *session) bool { return s.Controller.Pool == "pool" })
 			want := map[string]*wire.Record{}
-			for key, r := range c.records {
+			for key, r := range c.allRecords() {
 				if want[key] = c.read(key); r.orphan && r.pool == "pool" && !refused && !slices.ContainsFunc(r.unownedLot(), awaited) {
 					want[key].Pool = ""
 				}
@@ -146,7 +146,7 @@ func TestAFeedHearsThatARecordHasLeftItsRetiredPool(t *testing.T) {
 	before := h.events.len()
 	c.all(retirePool(false), retirePool(false))
 	require.Equal(t, before+1, h.events.len())
-	require.Equal(t, event{kind: wire.Event_OWNER, key: "h/1", fence: c.records["h/1"].fence, heritage: &heritage{}}, *h.events.at(before))
+	require.Equal(t, event{kind: wire.Event_OWNER, key: "h/1", fence: c.records.find("h/1").fence, heritage: &heritage{}}, *h.events.at(before))
 }
 
 func TestALargePoolIsRetiredInStepsThatWaitForAMovingHome(t *testing.T) {

@@ -41,7 +41,7 @@ func TestEachEventIsOneChange(t *testing.T) {
 					delete(mirror, e.key)
 				}
 			}
-			for key, r := range c.records {
+			for key, r := range c.allRecords() {
 				// The lease of a session that has ended is reported when it is settled.
 				if h.serving() && (r.owner.session == nil || r.held()) {
 					require.Equal(t, r.ownerName(), mirror[key].owner, key)

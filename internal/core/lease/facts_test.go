@@ -32,7 +32,7 @@ func TestAnAcquireIsJudgedAfreshWhateverItsName(t *testing.T) {
 		run := acquire(9, rapid.SampledFrom(someKeys).Draw(t, "key"))
 		key := run.GetAcquire().Key
 		run.GetAcquire().Request, run.GetAcquire().Queue = 1<<40, false
-		r := c.records[key]
+		r := c.records.find(key)
 		free := r == nil || r.owner.session == nil && !r.gathering && !awaited(r)
 		held := r != nil && r.held()
 		result := c.do(run)
@@ -52,7 +52,7 @@ func TestAnAcquireIsJudgedAfreshWhateverItsName(t *testing.T) {
 
 func TestACancelOfAWaitingAcquireMovesNoOtherPlace(t *testing.T) {
 	afterRandomLog(t, func(t *rapid.T, c *testCell) {
-		r := c.records[rapid.SampledFrom(someKeys).Draw(t, "key")]
+		r := c.records.find(rapid.SampledFrom(someKeys).Draw(t, "key"))
 		if r == nil || !r.held() || !awaited(r) {
 			return
 		}
@@ -72,7 +72,7 @@ func TestADecliningSessionEndsWithNoRecordThatItWasOnlyHanded(t *testing.T) {
 		c.do(declining(inPool("tools", acquire(8, "h/own"))))
 		pools := map[string]string{}
 		for _, key := range someKeys {
-			if r := c.records[key]; r != nil && r.held() && r.owner.id != 8 && len(r.mates()) == 1 && !r.awaitedBy(c.sessions[8]) {
+			if r := c.records.find(key); r != nil && r.held() && r.owner.id != 8 && len(r.mates()) == 1 && !r.awaitedBy(c.sessions[8]) {
 				pools[key] = r.pool
 				c.ok(release(uint64(r.owner.id), &wire.Release{Key: key, Fence: uint64(r.fence), To: "i"}))
 			}
@@ -83,7 +83,7 @@ func TestADecliningSessionEndsWithNoRecordThatItWasOnlyHanded(t *testing.T) {
 			c.command(&wire.Command{Expire: c.expiry(8)})
 		}
 		for key, pool := range pools {
-			if r := c.records[key]; r.owner.session != nil && r.owner.id == 8 {
+			if r := c.records.find(key); r.owner.session != nil && r.owner.id == 8 {
 				require.Equal(t, pool, r.pool, key)
 				require.Zero(t, r.next.to, key)
 			}
@@ -97,7 +97,7 @@ func TestNoLeaseOutsideASessionsPrefixesBeginsOrStaysUnrecalled(t *testing.T) {
 		for range 200 {
 			fence, command := Fence(c.saved.Fence), drawCommand(t, c)
 			c.command(command)
-			for _, r := range c.records {
+			for _, r := range c.allRecords() {
 				if r.held() && !c.mayHold(r.owner.session, r) {
 					require.True(t, r.recalled, "%s is kept outside its owner's prefixes", r.key)
 					require.LessOrEqual(t, r.fence, fence, "%s was granted outside its owner's prefixes", r.key)
@@ -132,7 +132,7 @@ func TestARequestThatSharesALeaseDoesNotRecallIt(t *testing.T) {
 	require.False(t, next.ok(cancel(2, "h/1", second.Id)).Late)
 	next.chainIsAt("c@site")
 	for _, key := range chain {
-		require.False(t, next.records[key].recalled, key)
+		require.False(t, next.records.find(key).recalled, key)
 	}
 }
 

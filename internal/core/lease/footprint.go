@@ -16,17 +16,9 @@ const (
 // sizes adds up all records' keys and values, and all sessions' notices.
 type sizes struct{ keys, values, notices, noticeBytes int }
 
-// resize is the one place where the size of a record's value changes.
-func (s *State) resize(r *record, bytes int) {
-	s.sizes.values += bytes - int(r.size)
-	r.home.Bytes += uint64(bytes) - uint64(r.size)
-	r.home.meter(r.key, 0, bytes-int(r.size))
-	r.size = uint32(bytes)
-}
-
 // Use implements replica.Sized.
 func (s *State) Use() replica.Use {
-	records, receipts := len(s.records), len(s.receipts.blocks)*receiptsPerBlock
+	records, receipts := s.records.len(), len(s.receipts.blocks)*receiptsPerBlock
 	return replica.Use{
 		Saved:     1 + s.sizes.values + 2*s.sizes.keys + records*recordSavedBytes + receipts*receiptSavedBytes + s.sizes.noticeBytes + s.sizes.notices*noticeSavedBytes,
 		Index:     s.sizes.keys + records*recordIndexBytes + receipts*receiptIndexBytes + s.sizes.noticeBytes + s.sizes.notices*noticeIndexBytes,
@@ -35,7 +27,7 @@ func (s *State) Use() replica.Use {
 }
 
 // MeanValueBytes is the mean size of the records' values.
-func (s *State) MeanValueBytes() int { return s.sizes.values / max(len(s.records), 1) }
+func (s *State) MeanValueBytes() int { return s.sizes.values / max(s.records.len(), 1) }
 
 // Confine implements replica.Sized.
 func (s *State) Confine(allowed replica.Allowance) {
@@ -85,7 +77,7 @@ func (s *State) refuseGrowth(mutations []*wire.Mutation) *wire.Result {
 	growth, large := 0, false
 	for _, m := range mutations {
 		size := 0
-		if r := s.records[m.Key]; r != nil {
+		if r := s.records.find(m.Key); r != nil {
 			size = int(r.size)
 		}
 		if growth -= size; !m.Delete {

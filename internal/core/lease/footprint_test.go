@@ -108,5 +108,5 @@ func TestALabelsLimitCoversAllThatOneHeirMayGet(t *testing.T) {
 	c.expect(wire.Code_FULL, labelled(limits.BundleRecords))
 	c.ok(standBy(4, 2*limits.BundleRecords))
 	c.command(&wire.Command{Expire: append(c.expiry(1), c.expiry(2)...), Deal: deal(4)})
-	require.Len(t, c.heldLot(c.records["h/0"]), limits.BundleRecords)
+	require.Len(t, c.heldLot(c.records.find("h/0")), limits.BundleRecords)
 }

@@ -27,7 +27,7 @@ func (c *testCell) summary(answer []byte) string {
 	}
 	listed, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Values: true}}})
 	for _, r := range listed.Records {
-		seen = append(seen, r.Key, r.Value, r.Version, r.Owner, r.Fence, r.Bundle, r.Pool, r.Queue, c.records[r.Key].origin)
+		seen = append(seen, r.Key, r.Value, r.Version, r.Owner, r.Fence, r.Bundle, r.Pool, r.Queue, c.records.find(r.Key).origin)
 	}
 	for _, session := range slices.Clone(c.attached) {
 		stream, _ := c.streamed(uint64(session.id), session.Attachment, 0)
@@ -78,7 +78,7 @@ func TestEntriesOf040KeepTheirMeaning(t *testing.T) {
 func TestEntriesOf030KeepTheirMeaning(t *testing.T) {
 	for _, c := range replay(t, "0.3.0", replica.Format030) {
 		// A replica that saved these entries before its upgrade has none of what later formats keep.
-		for _, r := range c.records {
+		for _, r := range c.allRecords() {
 			require.Zero(t, r.acquired+uint64(r.lastOwner), r.key)
 			require.False(t, r.provisional || r.gathering || r.together || r.next.handed || r.next.inherits, r.key)
 		}

@@ -98,7 +98,7 @@ func (s *State) sendOn(lot []*record, to *session) {
 		return
 	}
 	for _, r := range lot {
-		r.next = succession{to: to.id}
+		r.edit().next = succession{to: to.id}
 		s.unsaved.record(r)
 	}
 }

@@ -179,3 +179,14 @@ func (c *testCell) moveTo(target *testCell, epoch uint64) (pages int) {
 	c.ok(moveStep(wire.MoveStep_FINISH, epoch, nil))
 	return pages
 }
+
+// allRecords has the records by key.
+func (c *testCell) allRecords() map[string]*record {
+	records := map[string]*record{}
+	c.ordered.Ascend(func(r *record) bool {
+		records[r.key] = c.records.find(r.key)
+		return true
+	})
+	require.Equal(c.t, len(records), c.records.len())
+	return records
+}

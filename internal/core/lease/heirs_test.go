@@ -169,7 +169,7 @@ func TestEveryLotThatFitsAWorkingMemberFindsAnHeir(t *testing.T) {
 			require.LessOrEqual(t, inherited, m.Capacity, "seed %d", seed)
 			for _, lot := range f.lots {
 				c := f.cells[lot.cell]
-				r := c.records[lot.keys[0]]
+				r := c.records.find(lot.keys[0])
 				waits := !r.held() || r.owner.id == 1
 				fits := len(lot.keys) <= m.Capacity-inherited && c.allows(&wire.Controller{Prefixes: m.Prefixes}, r.key)
 				require.False(t, waits && fits && !f.unheard[[2]uint64{uint64(lot.cell), m.Session}],

@@ -104,7 +104,7 @@ func (s *State) noteLeaving(r *record) {
 	case c == nil || !s.has(episodeHistory):
 	case c.ended:
 		if c.episode != nil && !c.episode.forgotten {
-			r.episode = c.episode
+			r.edit().episode = c.episode
 		}
 	case r.next.handed:
 		s.notePlanned(r, wire.Episode_HANDOFF)
@@ -129,13 +129,13 @@ func (s *State) notePlanned(r *record, cause wire.Episode_Cause) {
 	for _, e := range slices.Backward(s.history.planned) {
 		if e.Session == uint64(r.owner.id) && e.Cause == cause {
 			if now-e.EndedMs < EpisodePause.Milliseconds() && now-e.BeganMs < maxEpisode.Milliseconds() {
-				r.episode = e
+				r.edit().episode = e
 			}
 			break
 		}
 	}
 	if r.episode == nil {
-		r.episode = s.beginEpisode(r.owner.session, cause)
+		r.edit().episode = s.beginEpisode(r.owner.session, cause)
 	}
 	e := r.episode
 	e.Records, e.Waiting, e.EndedMs, e.unsaved = e.Records+1, e.Waiting+1, max(e.EndedMs, now), true
@@ -144,7 +144,7 @@ func (s *State) notePlanned(r *record, cause wire.Episode_Cause) {
 // notePlaced ends a record's part in its episode: it has gone to an heir, or with nil is left free.
 func (s *State) notePlaced(r *record, heir *session) {
 	e := r.episode
-	if r.episode = nil; e == nil || e.forgotten {
+	if r.edit().episode = nil; e == nil || e.forgotten {
 		return
 	}
 	if heir == nil {

@@ -22,7 +22,7 @@ type home struct {
 	// dropped holds the keys of the last few events before those.
 	dropped fifo[string]
 	// relabelled, if set, holds the records that are marked so, in the order of their marks.
-	relabelled *recordTree
+	relabelled *recordIndex
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }

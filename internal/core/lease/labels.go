@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"github.com/google/btree"
-
 	"example.com/kestrel/internal/wire"
 )
 
@@ -147,14 +145,17 @@ func (s *State) noteOwnerEvent(r *record) {
 
 func (r *record) setRelabelling(mark *wire.Relabelling) {
 	h := r.home
+	if r.relabelling == mark {
+		return
+	}
 	if r.relabelling != nil {
 		h.relabelled.Delete(r)
 	}
-	if r.relabelling = mark; mark == nil {
+	if r.edit().relabelling = mark; mark == nil {
 		return
 	}
 	if h.relabelled == nil {
-		h.relabelled = btree.NewG(treeDegree, func(a, b *record) bool { return a.relabelling.Number < b.relabelling.Number })
+		h.relabelled = &recordIndex{store: r.store, compare: func(a, b *record) int { return cmp.Compare(a.relabelling.Number, b.relabelling.Number) }}
 	}
 	h.relabelled.ReplaceOrInsert(r)
 }
@@ -181,7 +182,7 @@ func (s *State) addRelabellings(h *home, query *wire.WatchQuery, answer *wire.An
 		return !answer.More
 	}
 	if h.relabelled != nil {
-		first := &record{relabelling: &wire.Relabelling{Number: *query.Relabelled + 1}}
+		first := &record{traits: &traits{likeness: likeness{relabelling: &wire.Relabelling{Number: *query.Relabelled + 1}}}}
 		h.relabelled.AscendGreaterOrEqual(first, func(r *record) bool { return add(r, r.relabelling) })
 	}
 	// Any record may have changed unmarked in an earlier format. A replica that is still in that one could miss a further change.

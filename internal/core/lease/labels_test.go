@@ -91,7 +91,7 @@ func TestAFeedKnowsAllThatABackupWould(t *testing.T) {
 		}
 		byOwner := func(operation func(r *record) *wire.Operation) func(*rapid.T) {
 			return func(*rapid.T) {
-				if r := c.records[anyKey()]; r != nil && r.held() {
+				if r := c.records.find(anyKey()); r != nil && r.held() {
 					made := operation(r)
 					made.Session = uint64(r.owner.id)
 					c.do(made)

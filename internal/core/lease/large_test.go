@@ -28,11 +28,11 @@ func TestLargeHomeIsSavedAndDroppedInSteps(t *testing.T) {
 	require.False(t, c.SaveSome())
 	c.restart()
 	require.Equal(t, "late", string(c.read(last).Value))
-	require.Len(t, c.records, records)
+	require.Len(t, c.allRecords(), records)
 
 	c.moveTo(target, 1)
 	c.restart()
-	require.Len(t, c.records, records-stepRecords)
+	require.Len(t, c.allRecords(), records-stepRecords)
 	c.expect(wire.Code_WRONG_CELL, acquire(1, last))
 	listed, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{}}})
 	require.Empty(t, listed.Records)
@@ -41,9 +41,9 @@ func TestLargeHomeIsSavedAndDroppedInSteps(t *testing.T) {
 	// The home comes back before the last of its old records are gone.
 	target.ok(write(&wire.Mutation{Key: last, Fence: target.read(last).Fence, Delete: true}))
 	target.moveTo(c, 2)
-	require.Len(t, c.records, records-1)
+	require.Len(t, c.allRecords(), records-1)
 	c.ok(moveStep(wire.MoveStep_FINISH, 1, nil))
-	require.Len(t, c.records, records-1, "a late step of the first move")
+	require.Len(t, c.allRecords(), records-1, "a late step of the first move")
 }
 
 // BenchmarkFreezeAndThaw times the two steps that still visit every record of a home.

@@ -97,7 +97,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 				place.SharesLease = waiter.sharesLease
 				parked.queue = append(parked.queue, place)
 			}
-			r.owner, r.queue, r.parked = claim{}, nil, parked
+			r.owner, r.edit().queue, r.edit().parked = claim{}, nil, parked
 		})
 	}
 	h.Phase, h.Epoch, h.Target, h.TargetVoters = wire.HomeState_FROZEN, step.Epoch, step.Target, step.TargetVoters
@@ -135,10 +135,10 @@ func (s *State) serve(h *home) {
 	for _, r := range records {
 		s.reindex(r, func() {
 			parked := r.parked
-			r.parked, r.owner = nil, revive(parked.owner, true)
+			r.edit().parked, r.owner = nil, revive(parked.owner, true)
 			for _, waiter := range parked.queue {
 				if adopted := revive(waiter, false); adopted.session != nil {
-					r.queue = append(r.queue, savedWaiter(adopted, waiter))
+					r.edit().queue = append(r.edit().queue, savedWaiter(adopted, waiter))
 				}
 			}
 			if r.orphan = r.owner.session == nil && r.pool != "" && !r.gathering; r.owner.session != nil {

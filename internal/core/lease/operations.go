@@ -149,7 +149,7 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 	if result.Grant == nil {
 		return result
 	}
-	r := s.records[operation.GetAcquire().GetKey()]
+	r := s.records.find(operation.GetAcquire().GetKey())
 	if r == nil || !r.held() || r.withdrawn || r.fence != Fence(result.Grant.Fence) {
 		return failure(wire.Code_UNKNOWN, "the lease that this request was granted has ended or is moving")
 	}

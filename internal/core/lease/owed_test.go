@@ -26,7 +26,7 @@ func TestACancelFindsItsLotWithoutTheRecordThatItNames(t *testing.T) {
 		},
 	} {
 		c := chainAtHeir(t)
-		creation := c.records["h/2"].originAcquire()
+		creation := c.records.find("h/2").originAcquire()
 		since(c)
 		c.ok(cancel(1, "h/1", creation))
 		c.ok(standBy(27, 0))
@@ -130,7 +130,7 @@ func TestARecordThatIsHandedIntoARecalledBundleLeavesWithIt(t *testing.T) {
 	c.expect(wire.Code_QUEUED, request(4, "h/1"))
 	c.ok(createBundle(2, "chain", "h/4"))
 	c.ok(release(2, &wire.Release{Key: "h/4", Fence: c.read("h/4").Fence, To: "b"}))
-	require.True(t, c.records["h/4"].recalled)
+	require.True(t, c.records.find("h/4").recalled)
 	c.letGo("h/1", "h/2", "h/3", "h/4")
 	require.Equal(t, []string{"e@site", "e@site"}, c.owners("h/1", "h/4"))
 }

@@ -58,6 +58,6 @@ func TestAHomeThatArrivesHeedsCertificatesThatNarrowedOnItsWay(t *testing.T) {
 	next.ok(within(standBy(1, 0), "other/"))
 	old.moveTo(next, 1)
 	require.Empty(t, next.read("h/awaited").Queue)
-	require.True(t, next.records["h/held"].recalled)
+	require.True(t, next.records.find("h/held").recalled)
 	require.True(t, next.sessions[1].Overreaching)
 }

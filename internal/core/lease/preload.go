@@ -24,12 +24,12 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 	if p.next == nil {
 		p.next = map[*session]uint64{}
 	}
-	values := runReader{State: s, wants: func(_, r *record) bool { return r.owner.session == c && !r.preloaded }}
+	values := runReader{State: s, wants: func(_, r *record) bool { return r.owner.session == c && r.valueIs != preloadedValue }}
 	c.records.AscendGreaterOrEqual(&record{position: p.next[c]}, func(r *record) bool {
 		if seen == count || p.bytes >= maxPreloadedBytes-p.lacks {
 			return false
 		}
-		if r.written == nil && r.version > 0 {
+		if r.valueIs == inTable && r.version > 0 {
 			s.preloadRun(&values, r)
 		}
 		p.next[c] = r.position + 1
@@ -43,29 +43,29 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 func (s *State) preloadRun(values *runReader, first *record) {
 	p := &s.preloaded
 	keep := func(r *record, value []byte) {
-		r.written, r.preloaded = value, true
+		s.keepValue(r, value, preloadedValue)
 		p.records = append(p.records, r)
 		p.bytes += len(value) + eventOverheadBytes
 	}
 	keep(first, values.read(first, min(pageBytes, maxPreloadedBytes-p.lacks-p.bytes)))
-	if values.values == nil {
+	if values.run == nil {
 		return
 	}
 	s.ordered.AscendGreaterOrEqual(first, func(r *record) bool {
-		if value := values.values[r.valueKey]; value != nil && r.written == nil && values.wants(first, r) {
+		if value := values.run[r.key]; value != nil && r.valueIs == inTable && values.wants(first, r) {
 			keep(r, value)
 		}
 		return r.key < values.last
 	})
 	// The run's memory is no longer spare.
-	values.values, s.spare.values = nil, nil
+	values.run, s.spare.values = nil, nil
 }
 
 // DropPreloaded frees what Preload has read.
 func (s *State) DropPreloaded() {
 	for _, r := range s.preloaded.records {
-		if r.preloaded {
-			r.written, r.preloaded = nil, false
+		if r.valueIs == preloadedValue {
+			s.forgetValue(r)
 		}
 	}
 	s.preloaded = preloaded{}

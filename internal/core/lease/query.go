@@ -117,7 +117,7 @@ func (s *State) get(key string, maxBytes int) *wire.Answer {
 	if h == nil {
 		return s.wrongCell(name)
 	}
-	r := s.records[key]
+	r := s.records.find(key)
 	if r == nil {
 		return &wire.Answer{Code: wire.Code_NOT_FOUND, Position: h.Revision}
 	}
@@ -306,7 +306,7 @@ func (p *runReader) streamedGrant(r *record, brief bool, maxBytes int) *wire.Gra
 
 func (s *State) stats() *wire.Stats {
 	stats := &wire.Stats{
-		Sessions: uint64(len(s.sessions)), Records: uint64(len(s.records)), Orphans: uint64(s.waiting()),
+		Sessions: uint64(len(s.sessions)), Records: uint64(s.records.len()), Orphans: uint64(s.waiting()),
 		Fence: s.saved.Fence, Failovers: s.saved.Failovers, FailoverRecords: s.saved.FailoverRecords,
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.homes)) {

@@ -129,7 +129,7 @@ func (s *State) growth(prefix string, mutations []*wire.Mutation) (records, byte
 		if !strings.HasPrefix(m.Key, prefix) {
 			continue
 		}
-		switch r := s.records[m.Key]; {
+		switch r := s.records.find(m.Key); {
 		case r == nil:
 			records++
 			bytes += len(m.Key) + len(m.Value)

@@ -137,7 +137,7 @@ func TestQuotasRefuseExactlyTheGrowthThatPassesThem(t *testing.T) {
 					records, bytes := usedUnder(q.Prefix, model.sizes)
 					require.Equal(t, [2]uint64{records, bytes}, [2]uint64{uses[q.Prefix].GetRecords(), uses[q.Prefix].GetBytes()}, q.Prefix)
 				}
-				require.Len(t, c.records, len(model.sizes))
+				require.Len(t, c.allRecords(), len(model.sizes))
 			},
 		})
 	})

@@ -71,7 +71,7 @@ func (p *plan) add(lot []*record, next succession) {
 	}
 }
 
-func (p *plan) failBack(c *session, displaced *recordTree, limit int) {
+func (p *plan) failBack(c *session, displaced *recordIndex, limit int) {
 	displaced.Ascend(func(r *record) bool {
 		switch {
 		case r.orphan:
@@ -159,7 +159,7 @@ func (p *plan) leftToWaiters(lot []*record) bool {
 
 // applyRecall carries out one of PlanRecalls' choices, unless the record has changed hands since.
 func (s *State) applyRecall(recall *wire.Recall) {
-	r, next := s.records[recall.Key], succession{to: SessionID(recall.Successor), inherits: recall.Bequeathed}
+	r, next := s.records.find(recall.Key), succession{to: SessionID(recall.Successor), inherits: recall.Bequeathed}
 	switch to := s.sessions[next.to]; {
 	case r == nil || !r.home.serving() || r.fence != Fence(recall.Fence):
 	case r.held():
@@ -305,7 +305,7 @@ func (s *State) leaveTo(c *session) {
 		if len(lot) > 0 {
 			next := p.bequeath(c, lot)
 			for _, mate := range lot {
-				mate.next = next
+				mate.edit().next = next
 				s.unsaved.record(mate)
 			}
 		}

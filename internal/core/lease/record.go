@@ -3,54 +3,31 @@ package lease
 import (
 	"cmp"
 
-	"github.com/google/btree"
-
 	"example.com/kestrel/internal/wire"
 )
 
-// record is all of a record but its value.
+// record is all of a record but its value. It takes 128 bytes, and in the calm has three pointers for the collector to follow.
+// What is rare, or alike in many records, belongs in its traits.
+//
+// The owner, the queue, the labels, the position and the flags decide where it is indexed. Change them only inside reindex.
 type record struct {
-	// valueKey is the value's key in the table, and key its tail.
-	key, valueKey string
-	home          *home
-	version       uint64
-	fence         Fence
+	key string
+	*traits
+	// owner may have ended, and the record is then as good as unowned until it is settled.
+	owner  claim
+	bundle string
+
+	version uint64
+	fence   Fence
 	// sequence is that of the lease's last write, and refused that of the last which did not apply.
 	sequence, refused uint64
-	// written is the value if it has changed since the table was last told or is preloaded, and otherwise nil.
-	written []byte
-
-	// The fields below decide where the record is indexed; change them only inside reindex.
-
-	// owner may have ended, and the record is then as good as unowned until it is settled.
-	owner claim
-	queue []waiter
-	// parked holds the owner and the queue instead while the home is not served.
-	parked *parkedClaims
-	bundle string
-	pool   string
-	origin string
 	// position is the record's place in its owner's stream.
 	position uint64
-	next     succession
-	// lastOwner is the session that last held an unowned record of a bundle.
-	lastOwner SessionID
-	// takenFrom is the session from which an operator has revoked the record, until its next lease.
-	takenFrom SessionID
 	// acquired is the acquire that gave the record its origin, once that lease has ended.
 	acquired uint64
-	// before is what that acquire overwrote, while the record is provisional. It is never changed in place.
-	before *wire.Before
-	// formerPool is the pool out of which a pushed grant took the record, until its first write.
-	formerPool *string
-	// unheard is what a pushed grant overwrote, until its owner has heard of it. It is never changed in place.
-	unheard *wire.Before
-	// unanswered is the opening that has yet to pass the grant to the owner, or zero.
-	unanswered uint64
-	// episode is the one in which the record left its last owner, until it has found its place.
-	episode *episode
-	// relabelling marks a change of the labels that no event has told of. It is never changed in place.
-	relabelling *wire.Relabelling
+	slot     slot
+	// size is that of the value.
+	size uint32
 
 	quiet, repeated, inherited, recalled, orphan bool
 	// gathering says that the record has been released, and waits for the rest of its bundle.
@@ -66,9 +43,8 @@ type record struct {
 	// withdrawn says that the owner has been told that its lease is over, and may yet believe in it.
 	withdrawn bool
 
-	unsaved, removed, preloaded bool
-	// size is that of the value.
-	size uint32
+	unsaved, removed bool
+	valueIs          valuePlace
 }
 
 type claim struct {
@@ -84,19 +60,7 @@ type parkedClaims struct {
 // pool is what a cell knows of the records of one pool.
 type pool struct {
 	records int
-	orphans *recordTree
-}
-
-type recordTree = btree.BTreeG[*record]
-
-func byKey() *recordTree {
-	return btree.NewG(treeDegree, func(a, b *record) bool { return a.key < b.key })
-}
-
-// byFence puts each new grant at the end, where a key would land among records that are out of cache.
-// Homes that have moved here may repeat fences.
-func byFence() *recordTree {
-	return btree.NewG(treeDegree, func(a, b *record) bool { return a.fence < b.fence || a.fence == b.fence && a.key < b.key })
+	orphans *recordIndex
 }
 
 func (r *record) held() bool { return r.owner.session != nil && !r.owner.ended }
@@ -107,58 +71,6 @@ func (r *record) displaced() bool {
 
 // originAcquire is the acquire that last decided the record's pool and origin, or zero.
 func (r *record) originAcquire() uint64 { return cmp.Or(r.owner.acquire, r.acquired) }
-
-// create adds an empty, unowned record.
-func (s *State) create(h *home, key string) *record {
-	r := &record{valueKey: valuePrefix + key, home: h}
-	r.key = r.valueKey[len(valuePrefix):]
-	s.records[r.key] = r
-	s.ordered.ReplaceOrInsert(r)
-	h.Records++
-	h.meter(key, 1, len(key))
-	s.sizes.keys += len(key)
-	return r
-}
-
-func (s *State) remove(r *record) {
-	s.unlink(r)
-	s.setBundle(r, "")
-	delete(s.records, r.key)
-	r.removed = true
-	r.setRelabelling(nil)
-	r.noteRemoved()
-	s.ordered.Delete(r)
-	r.home.Records--
-	r.home.meter(r.key, -1, -len(r.key))
-	s.sizes.keys -= len(r.key)
-	s.resize(r, 0)
-	s.table.Delete(r.valueKey)
-	s.table.Delete(recordPrefix + r.key)
-}
-
-func (s *State) value(r *record) []byte {
-	if r.version == 0 {
-		return nil
-	}
-	if r.written != nil {
-		return r.written
-	}
-	value, found := s.table.Get(r.valueKey)
-	if !found {
-		panic("lease: a written record has no value")
-	}
-	return value
-}
-
-// setValue keeps a value out of the table until the next checkpoint, which a later one may overtake.
-func (s *State) setValue(r *record, value []byte) {
-	r.preloaded = false
-	s.resize(r, len(value))
-	if r.written = value; value == nil {
-		r.written = []byte{}
-	}
-	s.unsaved.record(r)
-}
 
 // reindex makes a change to who holds or awaits a record, and keeps every index in step.
 func (s *State) reindex(r *record, change func()) {
@@ -184,7 +96,7 @@ func (s *State) link(r *record) {
 	if r.pool != "" {
 		p := s.pools[r.pool]
 		if p == nil {
-			p = &pool{orphans: byKey()}
+			p = &pool{orphans: s.records.byKey()}
 			s.pools[r.pool] = p
 		}
 		p.records++
@@ -197,7 +109,7 @@ func (s *State) link(r *record) {
 	}
 	if r.displaced() {
 		if s.displaced[r.origin] == nil {
-			s.displaced[r.origin] = byFence()
+			s.displaced[r.origin] = s.records.byFence()
 		}
 		s.displaced[r.origin].ReplaceOrInsert(r)
 	}
@@ -262,23 +174,23 @@ func (s *State) startLease(r *record, to claim, how way) {
 			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && s.has(undoneAcquires)
 		}
 		s.notePlaced(r, to.session)
-		r.owner, r.fence, r.sequence, r.refused, r.lastOwner = to, s.nextFence(), 0, 0, 0
+		r.owner, r.fence, r.sequence, r.refused, r.edit().lastOwner = to, s.nextFence(), 0, 0, 0
 		r.quiet, r.inherited = how == acquired, how == inherited
-		r.repeated, r.orphan, r.gathering, r.next, r.takenFrom = false, false, false, succession{}, 0
+		r.repeated, r.orphan, r.gathering, r.edit().next, r.edit().takenFrom = false, false, false, succession{}, 0
 		r.position = s.nextPosition(to.session, !r.quiet)
 		// An heir has the record's pool already, unless it is a successor that was chosen by name.
-		r.formerPool = nil
+		r.edit().formerPool = nil
 		if to.Controller.Pool != "" && (how != inherited || s.has(successorsPool)) {
 			if how != acquired && r.pool != to.Controller.Pool && s.has(declinesReturn) {
-				r.formerPool = new(r.pool)
+				r.edit().formerPool = new(r.pool)
 			}
-			r.pool = to.Controller.Pool
+			r.edit().pool = to.Controller.Pool
 		}
 		if how == inherited {
 			return
 		}
-		if r.origin = ""; to.Controller.Failback {
-			r.origin = to.origin
+		if r.edit().origin = ""; to.Controller.Failback {
+			r.edit().origin = to.origin
 		}
 	})
 }
@@ -291,11 +203,11 @@ func (s *State) disown(r *record) {
 			r.acquired = r.originAcquire()
 		}
 		if r.bundle != "" {
-			r.lastOwner = r.owner.id
+			r.edit().lastOwner = r.owner.id
 		}
 	}
 	r.owner, r.recalled, r.inherited, r.together = claim{}, false, false, false
-	r.unanswered, r.withdrawn, r.addressed, r.unheard = 0, false, false, nil
+	r.edit().unanswered, r.withdrawn, r.addressed, r.edit().unheard = 0, false, false, nil
 }
 
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if
@@ -312,9 +224,9 @@ func (s *State) vacate(r *record, toPool bool) {
 			r.provisional = !toPool && s.has(undoneAcquires)
 		} else if !toPool {
 			// Without this waiter the record would be free.
-			r.before = compact(&wire.Before{Bundle: r.before.GetBundle()})
+			r.edit().before = compact(&wire.Before{Bundle: r.before.GetBundle()})
 			if r.unheard != nil {
-				r.unheard = &wire.Before{Bundle: r.unheard.Bundle}
+				r.edit().unheard = &wire.Before{Bundle: r.unheard.Bundle}
 			}
 		}
 		s.heedRequests(r)
@@ -329,9 +241,9 @@ func (s *State) leaveUnowned(r *record, toPool bool) {
 	owned := r.owner.session != nil
 	s.reindex(r, func() {
 		s.disown(r)
-		r.formerPool = nil
-		if r.orphan, r.gathering, r.next = toPool && r.pool != "", false, (succession{}); !r.orphan {
-			if r.pool, r.origin = "", ""; !undoable {
+		r.edit().formerPool = nil
+		if r.orphan, r.gathering, r.edit().next = toPool && r.pool != "", false, (succession{}); !r.orphan {
+			if r.edit().pool, r.edit().origin = "", ""; !undoable {
 				r.acquired = 0
 				r.commit()
 			}

@@ -17,7 +17,7 @@ type succession struct {
 
 // leased returns the record if the caller holds it under the fence.
 func (s *State) leased(operation *wire.Operation, key string, fence uint64) *record {
-	if r := s.records[key]; r != nil && r.held() && !r.withdrawn && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
+	if r := s.records.find(key); r != nil && r.held() && !r.withdrawn && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
 		return r
 	}
 	return nil
@@ -51,7 +51,7 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 			next.by = owner.id
 		}
 		for _, mate := range slices.Concat(lot, r.gathered(owner.id)) {
-			mate.next = next
+			mate.edit().next = next
 			s.unsaved.record(mate)
 		}
 	}
@@ -114,8 +114,8 @@ func (s *State) forgoReturn(owner *session, lot []*record) {
 	for _, r := range lot {
 		s.reindex(r, func() {
 			// Failback is not for what its owner has given up unasked.
-			if r.next = next; r.origin == owner.origin && !owner.Draining && s.has(finalReleases) {
-				r.origin = ""
+			if r.edit().next = next; r.origin == owner.origin && !owner.Draining && s.has(finalReleases) {
+				r.edit().origin = ""
 			}
 		})
 	}
@@ -134,7 +134,7 @@ func (s *State) grantAgain(lot []*record) (granted bool) {
 		}
 		formerPool := r.formerPool
 		s.push(r, func() { s.grant(r, r.owner, how) })
-		r.formerPool = formerPool
+		r.edit().formerPool = formerPool
 	}
 	s.arrived(lot)
 	return true
@@ -184,7 +184,7 @@ func (s *State) passOn(lot []*record) {
 }
 
 func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Result {
-	r := s.records[revoke.Key]
+	r := s.records.find(revoke.Key)
 	switch {
 	case operation.Retry:
 		// An earlier attempt may have ended one lease, and this one must not end the next.
@@ -217,11 +217,11 @@ func (s *State) takeFrom(owner *session, records ...*record) {
 	}
 	for _, r := range records {
 		s.reindex(r, func() {
-			if r.takenFrom = owner.id; r.origin == owner.origin {
-				r.origin = ""
+			if r.edit().takenFrom = owner.id; r.origin == owner.origin {
+				r.edit().origin = ""
 			}
 			if r.next.to == owner.id {
-				r.next = succession{}
+				r.edit().next = succession{}
 			}
 		})
 	}
@@ -253,7 +253,7 @@ func (s *State) recallOne(r *record, next succession) {
 		return
 	}
 	s.reindex(r, func() {
-		r.recalled, r.quiet, r.next = true, false, next
+		r.recalled, r.quiet, r.edit().next = true, false, next
 		r.position = s.nextPosition(r.owner.session, true)
 	})
 }

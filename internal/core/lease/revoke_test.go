@@ -31,7 +31,7 @@ func (c *testCell) giveBack(session uint64, keys ...string) {
 func TestAForcedRevokeLeavesItsMatesTheirFailback(t *testing.T) {
 	c := newCell(t)
 	c.all(createBundle(1, "label", "h/a", "h/b"), revoke("h/a", true))
-	require.Equal(t, []string{"", "b@site"}, []string{c.records["h/a"].origin, c.records["h/b"].origin})
+	require.Equal(t, []string{"", "b@site"}, []string{c.records.find("h/a").origin, c.records.find("h/b").origin})
 }
 
 func TestARevokeOverrulesAWithdrawnRequest(t *testing.T) {
@@ -72,7 +72,7 @@ func TestARevokedRecordGoesToAnyOtherHeirFirst(t *testing.T) {
 				further.Heirs[1].Tier = 1
 				c.command(&wire.Command{Deal: further})
 				require.Equal(t, want, c.read("h/b").Owner, "label %q, force %v", label, force)
-				require.Zero(t, c.records["h/b"].takenFrom)
+				require.Zero(t, c.records.find("h/b").takenFrom)
 			}
 		}
 	}

@@ -21,20 +21,21 @@ type runReader struct {
 	// most bounds the records of a page, unless it is zero.
 	most int
 
-	values map[string][]byte
+	// run has the values of the last run, by their records' keys.
+	run map[string][]byte
 	// The last run that was looked at has the keys from first to last.
 	first, last string
 }
 
 // read returns a record's value. The page takes about so many more bytes.
 func (p *runReader) read(r *record, maxBytes int) []byte {
-	if r.written != nil || r.version == 0 {
+	if r.valueIs != inTable || r.version == 0 {
 		return p.value(r)
 	}
 	if r.key < p.first || r.key > p.last {
 		p.readRun(r, maxBytes)
 	}
-	if value := p.values[r.valueKey]; value != nil {
+	if value := p.run[r.key]; value != nil {
 		return value
 	}
 	return p.value(r)
@@ -45,10 +46,10 @@ func (p *runReader) readRun(first *record, maxBytes int) {
 	if !ordered {
 		return
 	}
-	p.first, p.last, p.values = first.key, first.key, nil
+	p.first, p.last, p.run = first.key, first.key, nil
 	count, gap, seen, bytes := 0, 0, 0, 0
 	p.ordered.AscendGreaterOrEqual(first, func(r *record) bool {
-		seen += len(r.valueKey) + int(r.size)
+		seen += len(valuePrefix) + len(r.key) + int(r.size)
 		if gap++; p.wants(first, r) {
 			count, gap, bytes, p.last = count+1, 0, seen, r.key
 		}
@@ -58,10 +59,10 @@ func (p *runReader) readRun(first *record, maxBytes int) {
 		return
 	}
 	copies := slices.Grow(p.spare.values, bytes)
-	p.values = make(map[string][]byte, count)
-	table.ReadAhead(valuePrefix, first.valueKey, bytes, func(key string, value []byte) {
+	p.run = make(map[string][]byte, count)
+	table.ReadAhead(valuePrefix, first.valueKey(), bytes, func(key string, value []byte) {
 		copies = append(copies, value...)
-		p.values[key] = copies[len(copies)-len(value):]
+		p.run[key[len(valuePrefix):]] = copies[len(copies)-len(value):]
 	})
 	p.spare.values = copies
 }

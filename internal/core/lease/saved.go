@@ -88,13 +88,10 @@ func (s *State) saveRecords(records []*record) {
 			saved := r.save()
 			saved.Episode = r.episode.savedNumber()
 			s.table.Set(recordPrefix+r.key, wire.Encode(saved))
-			if r.written != nil && !r.preloaded {
-				s.table.Set(r.valueKey, r.written)
-			}
 		}
-		r.unsaved = false
-		if !r.preloaded {
-			r.written = nil
+		if r.unsaved = false; r.valueIs == unsavedValue {
+			s.table.Set(r.valueKey(), s.values[r.slot])
+			s.forgetValue(r)
 		}
 	}
 }
@@ -110,6 +107,7 @@ func (s *State) Save() {
 		}
 	}
 	s.unsaved = unsaved{sessions: map[SessionID]struct{}{}}
+	s.records.sweep()
 	for name, h := range s.homes {
 		s.table.Set(homePrefix+name, wire.Encode(h.HomeState))
 	}
@@ -163,20 +161,20 @@ func savedWaiter(c claim, saved *wire.Claim) waiter {
 
 // restore fills a new record, with its claims parked.
 func (s *State) restore(r *record, saved *wire.SavedRecord) {
-	r.version, r.fence, r.sequence, r.pool, r.origin = saved.Version, Fence(saved.Fence), saved.Sequence, saved.Pool, saved.Origin
+	r.version, r.fence, r.sequence, r.edit().pool, r.edit().origin = saved.Version, Fence(saved.Fence), saved.Sequence, saved.Pool, saved.Origin
 	r.position, r.quiet, r.repeated, r.inherited = saved.Position, saved.Quiet, saved.Repeated, saved.Inherited
-	r.recalled, r.next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed, SessionID(saved.HandedBy)}, saved.Orphan
-	r.acquired, r.provisional, r.lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
-	r.together, r.refused, r.parked = saved.Together, saved.Refused, &parkedClaims{saved.Owner, saved.Queue}
-	r.unanswered, r.withdrawn, r.takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed
+	r.recalled, r.edit().next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed, SessionID(saved.HandedBy)}, saved.Orphan
+	r.acquired, r.provisional, r.edit().lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
+	r.together, r.refused, r.edit().parked = saved.Together, saved.Refused, &parkedClaims{saved.Owner, saved.Queue}
+	r.edit().unanswered, r.withdrawn, r.edit().takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed
 	if saved.Before != nil {
-		r.before = detached(saved.Before)
+		r.edit().before = detached(saved.Before)
 	}
 	if saved.Unheard != nil && saved.Owner != nil {
-		r.unheard = detached(saved.Unheard)
+		r.edit().unheard = detached(saved.Unheard)
 	}
 	if saved.FormerPool != nil {
-		r.formerPool = new(strings.Clone(*saved.FormerPool))
+		r.edit().formerPool = new(strings.Clone(*saved.FormerPool))
 	}
 	if saved.Relabelling != nil {
 		r.setRelabelling(detached(saved.Relabelling))
@@ -186,11 +184,12 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 
 // Load replaces the state with what the table holds.
 func (s *State) Load(table replica.Table, scan replica.Scanner) error {
+	records := newRecordStore()
 	*s = State{
 		Cell: s.Cell, chronicle: &chronicle{},
-		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: byKey(), owedLots: owedLots{}, contested: byKey(),
-		homes: map[string]*home{}, records: map[string]*record{}, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
-		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},
+		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: records.byKey(), owedLots: owedLots{}, contested: records.byKey(),
+		homes: map[string]*home{}, records: records, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
+		displaced: map[string]*recordIndex{}, changed: map[string]struct{}{},
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},
 		places:   map[string]int{},
 		unsaved:  unsaved{sessions: map[SessionID]struct{}{}},
@@ -233,7 +232,7 @@ func (s *State) loadSession(key string, value []byte) error {
 	if err := errors.Join(err, saved.UnmarshalVT(value), checkController(SessionID(id), saved.Controller)); err != nil {
 		return fmt.Errorf("session %x: %w", id, err)
 	}
-	c := newSession(SessionID(id), saved)
+	c := s.newSession(SessionID(id), saved)
 	s.register(c)
 	for _, notice := range saved.Notices {
 		s.addNotice(c, notice)
@@ -253,14 +252,15 @@ func (s *State) loadRecord(key string, value []byte) error {
 		return fmt.Errorf("record %q has no home, or a fence above the cell's counter", key)
 	}
 	r := s.create(h, key)
-	if s.resize(r, int(saved.GetValueBytes())); saved.ValueBytes == nil && saved.Version > 0 {
+	defer s.records.share()
+	if s.account(r, 0, int(saved.GetValueBytes())); saved.ValueBytes == nil && saved.Version > 0 {
 		s.unsaved.record(r)
 	}
-	r.episode = s.history.find(saved.Episode)
+	r.edit().episode = s.history.find(saved.Episode)
 	if s.restore(r, saved); !h.serving() {
 		return nil
 	}
-	r.parked = nil
+	r.edit().parked = nil
 	if saved.Owner != nil {
 		r.owner = claim{s.claimant(saved.Owner), saved.Owner.Acquire}
 	}
@@ -269,7 +269,7 @@ func (s *State) loadRecord(key string, value []byte) error {
 		if c == nil {
 			return fmt.Errorf("record %q is awaited by a session that has ended", key)
 		}
-		r.queue = append(r.queue, savedWaiter(claim{c, waiter.Acquire}, waiter))
+		r.edit().queue = append(r.edit().queue, savedWaiter(claim{c, waiter.Acquire}, waiter))
 	}
 	s.link(r)
 	return nil
@@ -283,7 +283,7 @@ func (s *State) claimant(owner *wire.Claim) *session {
 	if c := s.findEnded(owner); c != nil {
 		return c
 	}
-	c := newSession(SessionID(owner.Session), &wire.SavedSession{Attachment: owner.Attachment})
+	c := s.newSession(SessionID(owner.Session), &wire.SavedSession{Attachment: owner.Attachment})
 	c.name = s.keptName(owner)
 	c.ended, c.episode = true, s.history.endOf(c)
 	s.addEnded(c)

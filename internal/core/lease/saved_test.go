@@ -19,7 +19,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 	session := rapid.SampledFrom([]uint64{1, 2, 3, 27}).Draw(t, "session")
 	key, flag := rapid.SampledFrom(someKeys).Draw(t, "key"), rapid.Bool().Draw(t, "flag")
 	var fence, acquired uint64
-	if r := c.records[key]; r != nil {
+	if r := c.records.find(key); r != nil {
 		fence, acquired = uint64(r.fence), r.originAcquire()
 	}
 	found, _ := c.Session(SessionID(session))
@@ -104,7 +104,7 @@ func TestNoRecordWaitsForNothing(t *testing.T) {
 			if c.command(command); !c.homes["h"].serving() {
 				continue
 			}
-			for _, r := range c.records {
+			for _, r := range c.allRecords() {
 				switch {
 				case r.gathering:
 					awaits := func(mate *record) bool {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/btree"
-
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -31,7 +29,7 @@ type session struct {
 	// episode is that of its end.
 	episode *episode
 	// records is ordered by position.
-	records *recordTree
+	records *recordIndex
 	// waits holds the records for which it is queued, and unanswered those whose grants it may not have had, or are withdrawn.
 	waits, unanswered map[*record]struct{}
 	// unheard holds the records whose grants are.
@@ -44,14 +42,14 @@ type session struct {
 	check       check
 }
 
-func newSession(id SessionID, saved *wire.SavedSession) *session {
+func (s *State) newSession(id SessionID, saved *wire.SavedSession) *session {
 	return &session{
 		SavedSession: saved, id: id, name: fullName(saved.Controller), origin: saved.Controller.Origin(), topic: sessionTopic(id),
 		described: Session{
 			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
 			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
 		},
-		records: btree.NewG(treeDegree, func(a, b *record) bool { return a.position < b.position }),
+		records: s.records.byPosition(),
 		waits:   map[*record]struct{}{}, unanswered: map[*record]struct{}{}, unheard: map[*record]struct{}{},
 	}
 }
@@ -164,7 +162,7 @@ func (s *State) allPlaces() int {
 	if !s.has(growingPlaces) {
 		return limits.CellPlaces
 	}
-	return max(limits.CellPlaces, int(s.saved.Places), min(len(s.records), limits.MostCellPlaces))
+	return max(limits.CellPlaces, int(s.saved.Places), min(s.records.len(), limits.MostCellPlaces))
 }
 
 // offer attaches a session, and sets how much it may inherit.
@@ -200,7 +198,7 @@ func superseded() *wire.Result {
 func (c *session) awaited() []*record { return inKeyOrder(c.waits) }
 
 func (s *State) admit(id SessionID, controller *wire.Controller, identity string) *session {
-	c := newSession(id, detached(&wire.SavedSession{Controller: controller, Identity: identity, Attachment: s.index, Round: s.index}))
+	c := s.newSession(id, detached(&wire.SavedSession{Controller: controller, Identity: identity, Attachment: s.index, Round: s.index}))
 	c.Draining = s.keptDrained(controller)
 	s.heedDuty(c)
 	s.register(c)

@@ -24,7 +24,6 @@ const (
 	// One step saves, or drops after a move, at most this many records.
 	stepRecords = 16384
 
-	treeDegree = 16
 	// usualResultBytes is about what a write adds to an answer.
 	usualResultBytes = 8
 )
@@ -50,9 +49,11 @@ type State struct {
 	// format is that of the entry being applied.
 	format replica.Format
 
-	homes    map[string]*home
-	records  map[string]*record
-	ordered  *recordTree
+	homes   map[string]*home
+	records *recordStore
+	ordered *recordIndex
+	// values holds those that are unsaved or preloaded.
+	values   map[slot][]byte
 	sessions map[SessionID]*session
 	// places counts them by identity.
 	places map[string]int
@@ -64,9 +65,9 @@ type State struct {
 	endedNow []SessionID
 	pools    map[string]*pool
 	// contested holds the orphans that have a queue, until a deal decides about them.
-	contested *recordTree
+	contested *recordIndex
 	// displaced holds, by the controller that they return to, the records that another one holds or nobody does.
-	displaced map[string]*recordTree
+	displaced map[string]*recordIndex
 	owedLots  owedLots
 
 	// written is the result of the last write that applied. Each is encoded before the next.
@@ -115,6 +116,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	for _, operation := range command.Operations {
 		result := s.execute(operation)
 		s.tellLabels()
+		s.records.share()
 		if wantAnswer {
 			answer = appendResult(answer, s.complete(operation, result))
 		}
@@ -133,6 +135,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	}
 	s.checkHeirs(command.CheckHeirsOf, command.LastHeirs)
 	s.tellLabels()
+	s.records.share()
 	return answer
 }
 

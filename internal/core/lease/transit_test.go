@@ -33,7 +33,7 @@ func TestAMoveCarriesADrainAndItsSuccessor(t *testing.T) {
 		told, _ := old.streamed(4, attachment, 0)
 		require.Len(t, told.Grants, 1, "the successor does not follow the home")
 		next.planAndRecall(10)
-		require.True(t, next.records[chain[0]].recalled)
+		require.True(t, next.records.find(chain[0]).recalled)
 		next.letGo(chain...)
 		next.chainIsAt("e@site")
 	}

@@ -43,7 +43,7 @@ func (s *State) withdraw(r *record) {
 
 // endWithdrawn ends a withdrawn lease that has no acquire to undo.
 func (s *State) endWithdrawn(id SessionID, cancel *wire.Cancel) *wire.Result {
-	if r := s.records[cancel.Key]; r != nil && r.held() && r.withdrawn && r.owner.id == id && r.fence == Fence(cancel.Fence) {
+	if r := s.records.find(cancel.Key); r != nil && r.held() && r.withdrawn && r.owner.id == id && r.fence == Fence(cancel.Fence) {
 		s.giveUp([]*record{r})
 	}
 	return &wire.Result{}
@@ -56,7 +56,7 @@ func (c *session) left(operation *wire.Operation) bool {
 }
 
 func (s *State) answered(id SessionID, answered *wire.Answered) *wire.Result {
-	if r := s.records[answered.Key]; r != nil && r.owner == (claim{s.sessions[id], answered.Acquire}) {
+	if r := s.records.find(answered.Key); r != nil && r.owner == (claim{s.sessions[id], answered.Acquire}) {
 		s.confirm(r)
 	}
 	return &wire.Result{}
@@ -65,7 +65,7 @@ func (s *State) answered(id SessionID, answered *wire.Answered) *wire.Result {
 // confirm notes that a record's owner has had its grant, unless it is too late for that.
 func (s *State) confirm(r *record) {
 	if r.unanswered != 0 && !r.withdrawn {
-		s.reindex(r, func() { r.unanswered = 0 })
+		s.reindex(r, func() { r.edit().unanswered = 0 })
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *State) push(r *record, start func()) {
 	changed := cmp.Or(was.Pool, r.pool) != r.pool || was.Bundle != r.bundle || was.Origin != r.origin
 	changed = changed || was.TakenFrom != 0 || was.HandedBy != 0 || r.leftMates(SessionID(was.LastOwner))
 	if changed && s.has(unheardGrants) {
-		s.reindex(r, func() { r.unheard = was })
+		s.reindex(r, func() { r.edit().unheard = was })
 	}
 }
 
@@ -60,7 +60,7 @@ func (s *State) hear(r *record) {
 	}
 	for _, mate := range s.heldLot(r) {
 		if mate.unheard != nil {
-			s.reindex(mate, func() { mate.unheard = nil })
+			s.reindex(mate, func() { mate.edit().unheard = nil })
 		}
 	}
 }
@@ -81,16 +81,16 @@ func (s *State) putBack(r *record) {
 	pool := cmp.Or(was.Pool, r.pool)
 	// What the owner's node has given back of the lot must not be left in another pool.
 	for _, mate := range s.givenBack(r) {
-		s.reindex(mate, func() { mate.pool = pool })
+		s.reindex(mate, func() { mate.edit().pool = pool })
 		s.outlastCancel(mate)
 	}
 	s.reindex(r, func() {
-		r.pool, r.origin, r.acquired, r.unheard = pool, was.Origin, was.Acquired, nil
-		r.lastOwner = SessionID(was.LastOwner)
-		r.takenFrom = cmp.Or(SessionID(was.TakenFrom), r.takenFrom)
+		r.edit().pool, r.edit().origin, r.acquired, r.edit().unheard = pool, was.Origin, was.Acquired, nil
+		r.edit().lastOwner = SessionID(was.LastOwner)
+		r.edit().takenFrom = cmp.Or(SessionID(was.TakenFrom), r.takenFrom)
 		if pool == was.Pool {
 			// Nothing is left for a cancel or a decline to undo.
-			r.formerPool, r.owner.acquire = nil, 0
+			r.edit().formerPool, r.owner.acquire = nil, 0
 			r.commit()
 		}
 	})
@@ -126,7 +126,7 @@ func (s *State) giveUpEnded(lot []*record) {
 	}
 	for _, r := range leaving {
 		if r.owner.session == nil && !r.gathering {
-			s.reindex(r, func() { r.lastOwner = rejoins })
+			s.reindex(r, func() { r.edit().lastOwner = rejoins })
 		}
 	}
 }

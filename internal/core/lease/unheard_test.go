@@ -40,7 +40,7 @@ var pushes = map[string]func(*testCell){
 
 func (c *testCell) chainStands(pool, origin string) {
 	for _, key := range chain {
-		require.Equal(c.t, []string{pool, origin}, []string{c.read(key).Pool, c.records[key].origin}, key)
+		require.Equal(c.t, []string{pool, origin}, []string{c.read(key).Pool, c.records.find(key).origin}, key)
 	}
 }
 
@@ -130,7 +130,7 @@ func TestADeadWaiterAddsNoLabelAndNoFailback(t *testing.T) {
 	c.expect(wire.Code_QUEUED, queued)
 	c.expires(2)
 	c.expires(3)
-	require.Empty(t, c.read("h/1").Bundle+c.records["h/1"].origin)
+	require.Empty(t, c.read("h/1").Bundle+c.records.find("h/1").origin)
 }
 
 func TestACancelFreesARecordThatAnUnheardGrantPutInAPool(t *testing.T) {
@@ -155,7 +155,7 @@ func TestADeadWaiterSplitsNoBundleThatHasNoHeir(t *testing.T) {
 		c.command(&wire.Command{Expire: c.expiry(2)})
 		c.restart()
 		c.command(&wire.Command{Deal: deal()})
-		require.Len(t, c.records["h/a"].unownedLot(), 2, pool)
+		require.Len(t, c.records.find("h/a").unownedLot(), 2, pool)
 	}
 }
 

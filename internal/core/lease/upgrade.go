@@ -11,8 +11,8 @@ import (
 
 // loadSize is for the records that 0.3.0 saved without their values' sizes.
 func (s *State) loadSize(key string, value []byte) error {
-	if r := s.records[key[len(valuePrefix):]]; r != nil {
-		s.resize(r, len(value))
+	if r := s.records.find(key[len(valuePrefix):]); r != nil {
+		s.account(r, 0, len(value))
 	}
 	return nil
 }

@@ -85,8 +85,8 @@ func TestADrainSetsRoomAsideForABundleWhoseRecordsHaveWaitersOfTheirOwn(t *testi
 	c.ok(standBy(4, 2))
 	for range 2 {
 		c.planAndRecall(8)
-		require.True(t, c.records["h/a1"].recalled)
-		require.False(t, c.records["h/b1"].recalled, "the only room is spoken for")
+		require.True(t, c.records.find("h/a1").recalled)
+		require.False(t, c.records.find("h/b1").recalled, "the only room is spoken for")
 	}
 	stats := &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool"}}}
 	c.survey(nil, stats)
@@ -106,7 +106,7 @@ func TestABundleFailsBackPastAWaiterForOneRecord(t *testing.T) {
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(4)})
 	c.ok(standBy(27, 0))
 	c.planAndRecall(3)
-	require.True(t, c.records["h/2"].recalled)
+	require.True(t, c.records.find("h/2").recalled)
 	c.letGo(chain...)
 	c.chainIsAt("b@site")
 	require.Equal(t, []string{"c@site"}, c.read("h/2").Queue)
@@ -213,11 +213,11 @@ func TestARequestGoesBeforeTheWaitersOfOtherPools(t *testing.T) {
 				return
 			}
 			for _, next := range test.queue[:3] {
-				require.True(t, c.records["h/a"].recalled)
+				require.True(t, c.records.find("h/a").recalled)
 				c.letGo("h/a")
 				require.Equal(t, next, c.read("h/a").Owner)
 			}
-			require.False(t, c.records["h/a"].recalled)
+			require.False(t, c.records.find("h/a").recalled)
 			require.Equal(t, test.queue[3:], c.read("h/a").Queue)
 		})
 	}

@@ -83,7 +83,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 		switch {
 		case foreign:
 			refusal = failure(wire.Code_INVALID, "a write to %q with a sequence needs its owner's session", m.Key)
-		case r == nil && m.Sequence == 0 && !operation.Retry && s.records[m.Key] == nil:
+		case r == nil && m.Sequence == 0 && !operation.Retry && s.records.find(m.Key) == nil:
 			refusal = failure(wire.Code_NOT_FOUND, "no record %q", m.Key)
 		case r == nil:
 			refusal = fenced(operation, m.Key, m.Fence)
@@ -158,7 +158,9 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 func (s *State) put(r *record, value []byte) {
 	r.version++
 	r.commit()
-	r.formerPool = nil
+	if r.formerPool != nil {
+		r.edit().formerPool = nil
+	}
 	s.confirm(r)
 	s.hear(r)
 	s.setValue(r, value)
@@ -177,16 +179,14 @@ func (s *State) delete(r *record, tellOwner bool) {
 		s.regather(r, func() { s.remove(r) })
 		return
 	}
-	s.table.Delete(r.valueKey)
-	r.version, r.written = 0, nil
-	s.resize(r, 0)
+	s.clearValue(r)
 	if !s.has(cleanDeletes) {
 		s.vacate(r, false)
 		return
 	}
 	s.regather(r, func() {
 		s.setBundle(r, "")
-		s.reindex(r, func() { r.pool, r.origin = "", "" })
+		s.reindex(r, func() { r.edit().pool, r.edit().origin = "", "" })
 		s.vacate(r, false)
 	})
 }

@@ -1,0 +1,136 @@
+package lease
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const denseRecords, denseOwners, denseHeirs = 130_000, 20, 60
+
+// lostTable forgets what is saved, so that the heap holds only the state.
+type lostTable struct{}
+
+func (lostTable) Get(string) ([]byte, bool) { return nil, true }
+func (lostTable) Set(string, []byte)        {}
+func (lostTable) Delete(string)             {}
+
+// A denseLayout gives the owner, the key and the bundle of the record that is created in some turn.
+type denseLayout func(turn int) (owner uint64, key, bundle string)
+
+func subscriber(number int) string { return fmt.Sprintf("h/imsi-%015d", number) }
+
+var denseLayouts = []struct {
+	name string
+	of   denseLayout
+}{
+	{"runs", func(turn int) (uint64, string, string) {
+		return uint64(1 + turn/6500%denseOwners), subscriber(turn), ""
+	}},
+	{"scattered", func(turn int) (uint64, string, string) {
+		return uint64(1 + turn%denseOwners), subscriber(turn * 2_654_435_761 % (1 << 32)), ""
+	}},
+	{"bundles", func(turn int) (uint64, string, string) {
+		return uint64(1 + turn/4%denseOwners), subscriber(turn), fmt.Sprint("line-", turn/4)
+	}},
+}
+
+// denseCell has records that are held and written, with keys of 22 bytes. It keeps no events and no values.
+func denseCell(t require.TestingT, records int, layout denseLayout) *testCell {
+	c := newCell(t)
+	c.table = lostTable{}
+	var operations []*wire.Operation
+	for turn := range records {
+		owner, key, bundle := layout(turn)
+		create := acquire(owner, key)
+		create.GetAcquire().Controller.Failback = true
+		create.GetAcquire().Bundle, create.GetAcquire().Create = bundle, []*wire.Mutation{{Key: key, Value: []byte("v")}}
+		if operations = append(operations, create); len(operations) == 100 || turn == records-1 {
+			c.all(operations...)
+			operations = nil
+		}
+	}
+	c.keepOnlyRecords()
+	return c
+}
+
+// keepOnlyRecords drops what has a limit of its own, and does not grow with the records.
+func (c *testCell) keepOnlyRecords() {
+	c.Save()
+	c.events, c.homes["h"].events = eventLog{}, fifo[event]{}
+	c.receipts = receipts{places: map[uint64]uint64{}}
+}
+
+// failOver ends all the owners of a dense cell, and returns the entries that pass their records on.
+func (c *testCell) failOver(records int) [][]byte {
+	heirs, first := &wire.Deal{}, &wire.Command{}
+	for heir := range uint64(denseHeirs) {
+		offer := standBy(100+heir, uint32(records))
+		offer.GetAttach().Controller.Site = "other"
+		c.ok(offer)
+		heirs.Heirs = append(heirs.Heirs, &wire.Deal_Heir{Session: 100 + heir})
+	}
+	for owner := range uint64(denseOwners) {
+		first.Expire = append(first.Expire, c.expiry(1+owner)...)
+	}
+	entries := [][]byte{wire.Encode(first)}
+	// Scattered records become orphans first, and are dealt a second time.
+	for range 2 * (1 + records/DealRecords) {
+		entries = append(entries, wire.Encode(&wire.Command{Deal: heirs}))
+	}
+	return entries
+}
+
+func liveBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// BenchmarkDenseCollection times one collection, and reports what a record takes in the calm and after a failover.
+func BenchmarkDenseCollection(b *testing.B) {
+	for _, layout := range denseLayouts {
+		for _, records := range []int{denseRecords, 8 * denseRecords} {
+			b.Run(fmt.Sprint(layout.name, "/", records), func(b *testing.B) {
+				before := liveBytes()
+				c := denseCell(b, records, layout.of)
+				calm := liveBytes() - before
+				for b.Loop() {
+					runtime.GC()
+				}
+				c.applyAll(c.failOver(records))
+				c.keepOnlyRecords()
+				b.ReportMetric(float64(calm)/float64(records), "B/record")
+				b.ReportMetric(float64(liveBytes()-before)/float64(records), "B/inherited")
+				b.ReportMetric(float64(c.Use().Index)/float64(records), "B/counted")
+			})
+		}
+	}
+}
+
+// BenchmarkDenseDeals times the entries that pass on all of a cell's records, and the checkpoint after them.
+func BenchmarkDenseDeals(b *testing.B) {
+	for _, layout := range denseLayouts {
+		b.Run(layout.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				b.StopTimer()
+				c := denseCell(b, denseRecords, layout.of)
+				deals := c.failOver(denseRecords)
+				runtime.GC()
+				b.StartTimer()
+				c.applyAll(deals)
+				c.Save()
+				unsettled, orphans := c.Backlog()
+				require.Zero(b, unsettled+orphans)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*denseRecords), "ns/record")
+		})
+	}
+}
