@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,18 +11,21 @@ import (
 // Redirect looks at what waits for cells without a leader, which cannot say that a home has left them. If the map now has the
 // home elsewhere, its operations go there, and its calls end so that their callers can. An operation that may yet apply stays.
 //
-// It returns since when the latest of the cells that still keep something waiting has been silent, or zero if there is none.
-func (c *Caller) Redirect() (silentSince time.Time) {
+// It returns since when the latest of the cells that still keep something waiting has been silent, or zero if there is none,
+// and the homes that wait for those.
+func (c *Caller) Redirect() (silentSince time.Time, homes []string) {
 	var moved []*Operation
 	for _, g := range c.groups {
 		if g.fresh(c.now) {
 			g.strandedAt = time.Time{}
 			continue
 		}
-		waits := false
+		waiting := map[string]bool{}
 		left := func(home string) bool {
 			cell, known := c.Map.Home(home)
-			waits = waits || known && cell == g.id
+			if known && cell == g.id {
+				waiting[home] = true
+			}
 			return known && cell != g.id
 		}
 		for _, k := range slices.Clone(g.calls) {
@@ -39,15 +43,18 @@ func (c *Caller) Redirect() (silentSince time.Time) {
 			return goes
 		})
 		switch {
-		case !waits:
+		case len(waiting) == 0:
 		case g.strandedAt.IsZero() || g.strandedAt.Before(g.ledAt):
 			// The node may only have had no reason to call the cell.
 			g.strandedAt = c.now
-		case c.now.Sub(g.strandedAt) >= StrandedAfter && g.strandedAt.After(silentSince):
-			silentSince = g.strandedAt
+		case c.now.Sub(g.strandedAt) >= StrandedAfter:
+			homes = append(homes, slices.Sorted(maps.Keys(waiting))...)
+			if g.strandedAt.After(silentSince) {
+				silentSince = g.strandedAt
+			}
 		}
 	}
 	slices.SortFunc(moved, bySubmission)
 	c.route(moved)
-	return silentSince
+	return silentSince, homes
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/config/topology"
@@ -25,6 +26,8 @@ type Config struct {
 	Table    *Table
 	// Strain is [threads.Strain] if nil.
 	Strain func() strain.Reading
+	// SharesCanvasses reports whether all nodes take KindCanvass. If not, or if it is nil, this one asks the cells itself.
+	SharesCanvasses func() bool
 }
 
 // Caller sends requests to groups. It has one timer, and no goroutine while its table suffices.
@@ -42,13 +45,17 @@ type Caller struct {
 
 	redirectedAt time.Time
 	seeking      seeking
+	questions    questions
+	canvasser    canvasser
+	// findings counts the questions about hosts.
+	findings atomic.Uint32
 
 	// errands are the changes whose callers could not wait for mu. The first is being made.
 	errandsMu sync.Mutex
 	errands   []func()
 }
 
-// NewCaller starts to handle the node's KindReply, KindProxy, KindBreak and KindRefused messages.
+// NewCaller starts to handle the node's KindReply, KindProxy, KindBreak, KindRefused and KindCanvass messages.
 func NewCaller(config Config) *Caller {
 	if config.Strain == nil {
 		config.Strain = threads.Strain
@@ -71,6 +78,7 @@ func NewCaller(config Config) *Caller {
 	config.Network.Handle(transport.KindProxy, func(from string, payload []byte) { c.with(func() { c.core.Proxy(from, payload) }) })
 	config.Network.Handle(transport.KindBreak, func(site string, _ []byte) { c.with(func() { c.core.Broke(site) }) })
 	config.Network.Handle(transport.KindRefused, func(site string, _ []byte) { c.with(func() { c.core.Refused(site) }) })
+	config.Network.Handle(transport.KindCanvass, c.onCanvass)
 	return c
 }
 
@@ -139,6 +147,7 @@ func (c *Caller) Close() {
 	c.stop()
 	c.with(c.core.Close)
 	c.with(c.alarm.Stop)
+	c.canvasser.close()
 	c.lookups.Wait()
 }
 

@@ -99,7 +99,7 @@ func (p ports) Resolve(home string, known bool) {
 // resolveHome asks the directory. Its silence is no error if the table has a cell to try.
 func (c *Caller) resolveHome(ctx context.Context, home string, known bool) error {
 	if known {
-		c.denied()
+		c.denied(home)
 	}
 	err := c.config.Table.Resolver().ResolveHome(ctx, home)
 	if errors.Is(err, ErrUnknownHome) {

@@ -1,8 +1,8 @@
 package route
 
 import (
-	"strings"
-	"sync"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
@@ -11,21 +11,22 @@ import (
 )
 
 // A move needs no parent, so the maps may not know of it. Its old cell sends callers on, unless that is down, or has since
-// refused the home's return. The node then asks every cell which homes it serves.
+// refused the home's return. The node then has a canvasser ask every cell which homes it serves.
 
 const (
-	// redirectPeriod is how often a busy caller looks at what waits for silent cells.
+	// redirectPeriod is how often a busy caller looks at what waits for silent cells, and the least time between two questions.
 	redirectPeriod = 500 * time.Millisecond
-	// A cell that has answered is asked again after this long, if the trouble lasts.
-	seekAgainAfter = time.Minute
+	// While a trouble lasts, its questions go to the next canvasser after each seekTurn.
+	seekTurn = 6 * time.Second
 )
 
-// seeking is what a node remembers of its questions to all cells.
+// seeking is what a node remembers of the homes that it cannot reach. The caller's lock guards it.
 type seeking struct {
-	mu         sync.Mutex
-	asking     map[group.ID]bool
-	answeredAt map[group.ID]time.Time
-	// Cells have denied having homes from deniedSince until deniedAt, with no long pause. The caller's lock guards these.
+	// homes wait for the next question, which may be asked at askAt unless one is under way.
+	homes  map[string]bool
+	askAt  time.Time
+	asking bool
+	// Cells have denied having homes from deniedSince until deniedAt, with no long pause.
 	deniedSince, deniedAt time.Time
 }
 
@@ -35,13 +36,13 @@ func (c *Caller) redirect() {
 		return
 	}
 	c.redirectedAt = time.Now()
-	if since := c.core.Redirect(); !since.IsZero() {
-		c.seek(since)
+	if since, homes := c.core.Redirect(); !since.IsZero() {
+		c.seek(since, homes...)
 	}
 }
 
 // denied notes that a cell knew nothing of a home that the table gives it. For a new home that passes in a moment.
-func (c *Caller) denied() {
+func (c *Caller) denied(home string) {
 	c.with(func() {
 		s, now := &c.seeking, time.Now()
 		if now.Sub(s.deniedAt) > stream.StrandedAfter {
@@ -49,56 +50,41 @@ func (c *Caller) denied() {
 		}
 		s.deniedAt = now
 		if now.Sub(s.deniedSince) >= stream.StrandedAfter {
-			c.seek(s.deniedSince)
+			c.seek(s.deniedSince, home)
 		}
 	})
 }
 
-// seek asks each cell that has not answered since some trouble began. It runs under the caller's lock.
-func (c *Caller) seek(since time.Time) {
-	if c.config.Strain().Swamped() {
-		// The silence is then likely the node's own, and more calls would add to it.
+// seek asks where some homes have been since some trouble began. It runs under the caller's lock.
+func (c *Caller) seek(since time.Time, homes ...string) {
+	s, now := &c.seeking, time.Now()
+	// A swamped node's silence is likely its own, and more calls would add to it.
+	if c.config.Strain().Swamped() || c.ctx.Err() != nil {
 		return
 	}
-	stats := CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}}
-	for _, cell := range c.config.Table.Cells() {
-		if c.seeking.begin(cell, since) {
-			c.core.Start(stats.Request(cell), deadlineOf(c.ctx), func(response Response, err error) {
-				c.seeking.end(cell, err == nil && c.learnHomes(cell, response))
-			})
+	if s.homes == nil {
+		s.homes = map[string]bool{}
+	}
+	for _, home := range homes {
+		s.homes[home] = true
+	}
+	if s.asking || now.Before(s.askAt) {
+		return
+	}
+	question := &wire.Canvass{Homes: slices.Collect(maps.Keys(s.homes)), TroubledMs: uint32(now.Sub(since).Milliseconds())}
+	s.homes, s.askAt, s.asking = nil, now.Add(redirectPeriod), true
+	c.lookups.Go(func() {
+		c.canvass(c.ctx, question, int(now.Sub(since)/seekTurn), func(answer *wire.Canvass) { c.learnHomes(answer.Places) })
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		s.asking = false
+	})
+}
+
+func (c *Caller) learnHomes(places []*wire.Canvass_Place) {
+	for _, place := range places {
+		if known, _ := c.config.Table.Home(place.Home); known != group.ID(place.Cell) {
+			c.config.Table.SetHome(place.Home, group.ID(place.Cell), place.Epoch)
 		}
-	}
-}
-
-func (c *Caller) learnHomes(cell group.ID, response Response) bool {
-	answer, err := response.Answer()
-	for _, home := range answer.GetStats().GetHomes() {
-		if known, _ := c.config.Table.Home(home.Name); known != cell && home.Phase == wire.HomeState_SERVING {
-			c.config.Table.SetHome(strings.Clone(home.Name), cell, home.Epoch)
-		}
-	}
-	return err == nil
-}
-
-// begin reports whether a cell is to be asked now.
-func (s *seeking) begin(cell group.ID, since time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if at := s.answeredAt[cell]; s.asking[cell] || at.After(since) && time.Since(at) < seekAgainAfter {
-		return false
-	}
-	if s.asking == nil {
-		s.asking, s.answeredAt = map[group.ID]bool{}, map[group.ID]time.Time{}
-	}
-	s.asking[cell] = true
-	return true
-}
-
-func (s *seeking) end(cell group.ID, answered bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.asking, cell)
-	if answered {
-		s.answeredAt[cell] = time.Now()
 	}
 }

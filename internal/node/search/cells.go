@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/kestrel/internal/core/directory"
@@ -28,8 +27,8 @@ type Cells interface {
 	Amend(ctx context.Context, amend *hostwire.AmendHosts) (uint64, error)
 	// Query asks the cell of a home.
 	Query(ctx context.Context, home string, query *hostwire.HostsQuery) ([]*hostwire.HostList, error)
-	// QueryAll asks every cell, and passes on each answer as it comes.
-	QueryAll(ctx context.Context, query *hostwire.HostsQuery, found func([]*hostwire.HostList))
+	// FindHosts looks on every cell's lists, and passes on what is found as it comes.
+	FindHosts(ctx context.Context, hosts []uint64, found func([]*hostwire.HostList))
 }
 
 // Homes is what the maps say of the lists that a site may keep.
@@ -66,22 +65,22 @@ func (s *Service) runErrands(ctx context.Context) {
 }
 
 func (s *Service) runErrand(ctx context.Context, errand *gossip.Errand) {
-	ctx, cancel := context.WithTimeout(ctx, errandTimeout)
-	defer cancel()
 	found := func(lists []*hostwire.HostList) {
 		if len(lists) > 0 {
 			s.post(func(now clock.Time) { s.node.Found(lists, now) })
 		}
 	}
+	if errand.Home == "" {
+		s.Cells.FindHosts(ctx, errand.Query.Find, found)
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, errandTimeout)
+	defer cancel()
 	var err error
 	lists := []*hostwire.HostList{{}}
-	switch {
-	case errand.Amend != nil:
+	if errand.Amend != nil {
 		lists[0].Revision, err = s.Cells.Amend(ctx, errand.Amend)
-	case errand.Home == "":
-		s.Cells.QueryAll(ctx, errand.Query, found)
-		return
-	default:
+	} else {
 		lists, err = s.Cells.Query(ctx, errand.Home, errand.Query)
 	}
 	switch {
@@ -198,17 +197,7 @@ func (r *Routed) unplaced(ctx context.Context, home string) bool {
 	return err == nil && region.GetVersion() > 0 && !region.Sealed && directory.Home(region, home) == nil
 }
 
-// QueryAll implements [Cells]. Any replica will do: a listing that is out of date can no longer be struck.
-func (r *Routed) QueryAll(ctx context.Context, query *hostwire.HostsQuery, found func([]*hostwire.HostList)) {
-	var calls sync.WaitGroup
-	for _, cell := range r.Caller.Table().Cells() {
-		calls.Go(func() {
-			stale := hostsQuery(query)
-			stale.Stale = true
-			if answer, err := r.Caller.QueryCell(ctx, cell, stale); err == nil {
-				found(answer.Hosts)
-			}
-		})
-	}
-	calls.Wait()
+// FindHosts implements [Cells].
+func (r *Routed) FindHosts(ctx context.Context, hosts []uint64, found func([]*hostwire.HostList)) {
+	r.Caller.FindHosts(ctx, hosts, found)
 }
