@@ -936,9 +936,9 @@ type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For 3 s the node has got no write through to one of the session's cells, or no events from it. Another may do better.
 	Blocked bool `protobuf:"varint,20,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	// The node is short of processor time on a full machine. Whatever is asked of it again, or moved to it, makes it later.
+	// The node is short of processor time, and so are its neighbours. Whatever is asked of it again, or moved to it, makes it later.
 	OnlySlow bool `protobuf:"varint,22,opt,name=only_slow,json=onlySlow,proto3" json:"only_slow,omitempty"`
-	// The node's machine is full, and it has lately been late, so it may be this much later than usual at no cost of a lease.
+	// Neither the node nor its neighbours have time to spare, so it may be this much later than usual at no cost of a lease.
 	// Wait so much longer before turning to another. While this is set, a TTL of the default or more needs only every second renewal.
 	GraceMs uint32 `protobuf:"varint,25,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	// With blocked: which cells.

@@ -66,6 +66,7 @@ func metricsHandler(own prometheus.Gatherer) http.HandlerFunc {
 }
 
 func (n *Node) startHealth() error {
+	exportStrain(n.Metrics)
 	n.HTTP.Handle("GET /metrics", metricsHandler(n.Metrics))
 	n.HTTP.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	n.HTTP.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RenewalMessage_Load int32
+
+const (
+	RenewalMessage_UNSAID RenewalMessage_Load = 0
+	RenewalMessage_ASKED  RenewalMessage_Load = 1
+	RenewalMessage_SHORT  RenewalMessage_Load = 2
+	RenewalMessage_SPARE  RenewalMessage_Load = 3
+)
+
+// Enum value maps for RenewalMessage_Load.
+var (
+	RenewalMessage_Load_name = map[int32]string{
+		0: "UNSAID",
+		1: "ASKED",
+		2: "SHORT",
+		3: "SPARE",
+	}
+	RenewalMessage_Load_value = map[string]int32{
+		"UNSAID": 0,
+		"ASKED":  1,
+		"SHORT":  2,
+		"SPARE":  3,
+	}
+)
+
+func (x RenewalMessage_Load) Enum() *RenewalMessage_Load {
+	p := new(RenewalMessage_Load)
+	*p = x
+	return p
+}
+
+func (x RenewalMessage_Load) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RenewalMessage_Load) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_permit_proto_enumTypes[0].Descriptor()
+}
+
+func (RenewalMessage_Load) Type() protoreflect.EnumType {
+	return &file_wire_permit_proto_enumTypes[0]
+}
+
+func (x RenewalMessage_Load) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RenewalMessage_Load.Descriptor instead.
+func (RenewalMessage_Load) EnumDescriptor() ([]byte, []int) {
+	return file_wire_permit_proto_rawDescGZIP(), []int{6, 0}
+}
+
 // Touch is an empty write for the sessions of one node. Once it is saved, each has a permit.
 type Touch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -654,9 +706,11 @@ func (x *Dates) GetServedMs() []uint32 {
 
 // RenewalMessage is the payload of a datagram between a node and a sponsor.
 type RenewalMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sponsor       *SponsorMessage        `protobuf:"bytes,1,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
-	Barriers      []*Barrier             `protobuf:"bytes,60,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sponsor  *SponsorMessage        `protobuf:"bytes,1,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
+	Barriers []*Barrier             `protobuf:"bytes,60,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	// A node that is short of time asks its neighbours whether they are too. One of 0.7.0 does not answer.
+	Load          RenewalMessage_Load `protobuf:"varint,70,opt,name=load,proto3,enum=kestrel.wire.RenewalMessage_Load" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +757,13 @@ func (x *RenewalMessage) GetBarriers() []*Barrier {
 		return x.Barriers
 	}
 	return nil
+}
+
+func (x *RenewalMessage) GetLoad() RenewalMessage_Load {
+	if x != nil {
+		return x.Load
+	}
+	return RenewalMessage_UNSAID
 }
 
 // Confirmation is what a node's holder tells its gateway of one session in one cell.
@@ -1023,10 +1084,17 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x17\n" +
 	"\aleft_ms\x18\x04 \x03(\rR\x06leftMs\x12\x1b\n" +
-	"\tserved_ms\x18\x05 \x03(\rR\bservedMs\"{\n" +
+	"\tserved_ms\x18\x05 \x03(\rR\bservedMs\"\xe7\x01\n" +
 	"\x0eRenewalMessage\x126\n" +
 	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\x121\n" +
-	"\bbarriers\x18< \x03(\v2\x15.kestrel.wire.BarrierR\bbarriers\"\xf3\x01\n" +
+	"\bbarriers\x18< \x03(\v2\x15.kestrel.wire.BarrierR\bbarriers\x125\n" +
+	"\x04load\x18F \x01(\x0e2!.kestrel.wire.RenewalMessage.LoadR\x04load\"3\n" +
+	"\x04Load\x12\n" +
+	"\n" +
+	"\x06UNSAID\x10\x00\x12\t\n" +
+	"\x05ASKED\x10\x01\x12\t\n" +
+	"\x05SHORT\x10\x02\x12\t\n" +
+	"\x05SPARE\x10\x03\"\xf3\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -1052,28 +1120,31 @@ func file_wire_permit_proto_rawDescGZIP() []byte {
 	return file_wire_permit_proto_rawDescData
 }
 
+var file_wire_permit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_wire_permit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_permit_proto_goTypes = []any{
-	(*Touch)(nil),          // 0: kestrel.wire.Touch
-	(*Touched)(nil),        // 1: kestrel.wire.Touched
-	(*SponsorMessage)(nil), // 2: kestrel.wire.SponsorMessage
-	(*Withdrawal)(nil),     // 3: kestrel.wire.Withdrawal
-	(*Barrier)(nil),        // 4: kestrel.wire.Barrier
-	(*Dates)(nil),          // 5: kestrel.wire.Dates
-	(*RenewalMessage)(nil), // 6: kestrel.wire.RenewalMessage
-	(*Confirmation)(nil),   // 7: kestrel.wire.Confirmation
-	(*Touch_Session)(nil),  // 8: kestrel.wire.Touch.Session
+	(RenewalMessage_Load)(0), // 0: kestrel.wire.RenewalMessage.Load
+	(*Touch)(nil),            // 1: kestrel.wire.Touch
+	(*Touched)(nil),          // 2: kestrel.wire.Touched
+	(*SponsorMessage)(nil),   // 3: kestrel.wire.SponsorMessage
+	(*Withdrawal)(nil),       // 4: kestrel.wire.Withdrawal
+	(*Barrier)(nil),          // 5: kestrel.wire.Barrier
+	(*Dates)(nil),            // 6: kestrel.wire.Dates
+	(*RenewalMessage)(nil),   // 7: kestrel.wire.RenewalMessage
+	(*Confirmation)(nil),     // 8: kestrel.wire.Confirmation
+	(*Touch_Session)(nil),    // 9: kestrel.wire.Touch.Session
 }
 var file_wire_permit_proto_depIdxs = []int32{
-	8, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
-	0, // 1: kestrel.wire.Withdrawal.contesting:type_name -> kestrel.wire.Touch
-	2, // 2: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
-	4, // 3: kestrel.wire.RenewalMessage.barriers:type_name -> kestrel.wire.Barrier
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9, // 0: kestrel.wire.Touch.sessions:type_name -> kestrel.wire.Touch.Session
+	1, // 1: kestrel.wire.Withdrawal.contesting:type_name -> kestrel.wire.Touch
+	3, // 2: kestrel.wire.RenewalMessage.sponsor:type_name -> kestrel.wire.SponsorMessage
+	5, // 3: kestrel.wire.RenewalMessage.barriers:type_name -> kestrel.wire.Barrier
+	0, // 4: kestrel.wire.RenewalMessage.load:type_name -> kestrel.wire.RenewalMessage.Load
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_permit_proto_init() }
@@ -1086,13 +1157,14 @@ func file_wire_permit_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_permit_proto_rawDesc), len(file_wire_permit_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_permit_proto_goTypes,
 		DependencyIndexes: file_wire_permit_proto_depIdxs,
+		EnumInfos:         file_wire_permit_proto_enumTypes,
 		MessageInfos:      file_wire_permit_proto_msgTypes,
 	}.Build()
 	File_wire_permit_proto = out.File

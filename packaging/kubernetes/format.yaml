@@ -17,7 +17,7 @@ spec:
     seccompProfile: {type: RuntimeDefault}
   containers:
     - name: format
-      image: localhost/kestrel:0.7.0
+      image: localhost/kestrel:0.8.0
       args: [format, --new-cluster]
       securityContext:
         allowPrivilegeEscalation: false

@@ -27,7 +27,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: node
-          image: localhost/kestrel:0.7.0
+          image: localhost/kestrel:0.8.0
           # A limit on processor time would stall the node in a failover's burst. It fits itself to that on memory.
           resources:
             requests: {cpu: 1, memory: 1Gi}

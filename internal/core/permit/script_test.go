@@ -54,6 +54,7 @@ func TestMain(m *testing.M) {
 //	lossy                   the node hears only every tenth answer of each sponsor until the next heal
 //	narrow                  the node's link drops large datagrams until the next heal
 //	leave                   the node begins to stop in order
+//	waits DURATION          the node has no time to spare, and its work has waited for so long
 //	count                   prints the messages since the last count
 func TestScripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -180,6 +181,8 @@ func (s *stage) play(words []string) {
 		s.restart(words[1])
 	case "leave":
 		s.holder.Leave(s.now)
+	case "waits":
+		s.holder.ExpectWaits(s.now, s.duration(words[1]))
 	case "count":
 		s.tell("%d datagrams and %d touches", s.datagrams, s.touches)
 		s.datagrams, s.touches = 0, 0

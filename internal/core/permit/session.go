@@ -167,7 +167,11 @@ func (p *panel) mends(now time.Duration) bool {
 
 // failsForLoss reports whether the panel fails, and has lost a datagram since some time.
 func (p *panel) failsForLoss(since time.Duration) bool {
-	return p.failing && slices.ContainsFunc(p.backings[:], func(b *backing) bool { return b.lane.lostAt > since })
+	return p.failing && p.lostSince(since)
+}
+
+func (p *panel) lostSince(since time.Duration) bool {
+	return slices.ContainsFunc(p.backings[:], func(b *backing) bool { return b.lane.lostAt > since })
 }
 
 // assess says whether the panel can be relied on. With the default TTL it cannot after 0.7 s without an answer: a touch
@@ -194,7 +198,8 @@ func (p *panel) assess(now, ttl time.Duration) {
 }
 
 // noteAnswers follows the panels' answers. A gap of 1.2 s between two asks for 3.2 s of patience.
-func (s *session) noteAnswers(now time.Duration) {
+// It reports whether one was late though nothing had been lost.
+func (s *session) noteAnswers(now time.Duration) (late bool) {
 	for _, p := range s.panels {
 		echoed := middle(p.backings[0].echoed, p.backings[1].echoed, p.backings[2].echoed)
 		if echoed <= p.echoed {
@@ -205,6 +210,7 @@ func (s *session) noteAnswers(now time.Duration) {
 			s.patience = patience
 			s.patientUntil = now + permitTime
 		}
+		late = late || p.echoed > 0 && p.waited(now) >= unsupportedAfter(limits.DefaultTTL) && !p.lostSince(now-permitTime)
 		p.echoed = echoed
 		p.echoedAt = now
 		for _, b := range p.backings {
@@ -223,6 +229,7 @@ func (s *session) noteAnswers(now time.Duration) {
 			p.assess(now, s.ttl)
 		}
 	}
+	return late
 }
 
 // endsOutage reports whether the gap before an answer lost packets, and was too long for any patience. That is no lateness.

@@ -14,6 +14,23 @@ const OverdueAfter = touchEvery
 
 func (c *cell) overdue(now time.Duration) bool { return now-OverdueAfter >= c.askedAt }
 
+// Outlook is what a node can tell a session of its renewals.
+type Outlook struct {
+	// These are [Holder.Overdue], [Holder.Grace] and [Holder.TimeLeft].
+	Overdue     []group.ID
+	Grace, Left time.Duration
+	// Shared says that the node is short of time, and that its neighbours are too. A holder does not know that.
+	Shared bool
+}
+
+// Outlook changes nothing.
+func (h *Holder) Outlook(now time.Duration, id uint64) Outlook {
+	return Outlook{Overdue: h.Overdue(now, id), Grace: h.Grace(now, id), Left: h.TimeLeft(now, id)}
+}
+
+// Late reports whether sponsors have just answered late, on ways that lose nothing.
+func (h *Holder) Late(now time.Duration) bool { return now < h.lateUntil }
+
 // Overdue lists the session's cells that leave the node's touches unanswered, or whose way is narrow and blocked.
 func (h *Holder) Overdue(now time.Duration, id uint64) (cells []group.ID) {
 	if s := h.session(id); s != nil {

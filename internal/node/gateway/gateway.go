@@ -48,7 +48,7 @@ type Renewals interface {
 	Behind(session uint64, cells []group.ID)
 	Hasten(session uint64)
 	Unfollow(session uint64, cell group.ID)
-	Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace, left time.Duration)
+	Renew(session, sequence uint64, blocked permit.Blockage) permit.Outlook
 	Leave()
 	UntilBeat() time.Duration
 	Trouble() permit.Trouble
@@ -119,6 +119,7 @@ func New(config Config) *Server {
 	g.memory = newWriteMemory(budget.Bytes(budget.ClientWrites))
 	g.leaving, g.leave = context.WithCancel(context.Background())
 	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
+	g.scouts.sent = g.metrics.scouts.Inc
 	g.reads = g.newReads()
 	g.inviter = invitations.New(invitations.Config{
 		Site: config.Site, Network: config.Network, Topology: config.Topology, Caller: config.Caller, Invited: g.invited,

@@ -17,6 +17,7 @@ type metrics struct {
 	openings   *prometheus.CounterVec
 	grants     prometheus.Counter
 	expiries   prometheus.Counter
+	scouts     prometheus.Counter
 	// These spare a write that succeeds the search for its labels.
 	written    prometheus.Counter
 	writeTimes prometheus.Observer
@@ -40,6 +41,9 @@ func newMetrics(registry prometheus.Registerer, sessions func() int) *metrics {
 		}, []string{"kind"}),
 		grants: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kestrel_grants_pushed_total", Help: "Grants pushed to this node's sessions.",
+		}),
+		scouts: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_session_scouts_total", Help: "Times that a session was sent to look for a node that reaches a cell which this one does not.",
 		}),
 		expiries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kestrel_attachments_lost_total", Help: "Times that a cell ended a session of this node unasked.",

@@ -35,17 +35,35 @@ func (s *session) blockage(renewal *kestrelv1.RenewRequest) (blocked permit.Bloc
 }
 
 // noteBlocked finds the cells in which the session earns no permit here, for want of answers or of its grants.
-// Its client is told, and may find a node that does better.
+// If it is a scout, its client is told, and may find a node that does better.
 func (s *session) noteBlocked(overdue []group.ID, now time.Time) {
 	s.blocked = nil
+	told := false
 	for cell, l := range s.links {
-		if l.attached() && (slices.Contains(overdue, cell) || l.owedFor(now) >= permit.OverdueAfter) {
-			s.blocked = append(s.blocked, s.incarnation.public(cell))
+		if !l.attached() || !slices.Contains(overdue, cell) && l.owedFor(now) < permit.OverdueAfter {
+			continue
 		}
+		s.blocked = append(s.blocked, s.incarnation.public(cell))
+		told = s.server.scouts.admit(s.who.session, uint64(cell), s.scoutsFor(l), now) || told
 	}
-	if len(s.blocked) > 0 && !s.server.scouts.admit(s.who.session, threads.Strain(), now) {
+	if !told || s.onlySlow() {
 		s.blocked = nil
 	}
+}
+
+// scoutsFor is how many others may be looking for a way to the link's cell, and the session with them.
+func (s *session) scoutsFor(l *link) int {
+	if s.shared || !l.holds && l.owedFor(s.renewedAt) == 0 {
+		return 1
+	}
+	return mostScouts
+}
+
+// onlySlow reports whether the node is starved, and the session could gain nothing by asking again or by a move. Whatever it awaits
+// is then likely here and unread. A guest is asking whether to come, so for it the node's own machine counts too.
+func (s *session) onlySlow() bool {
+	node := threads.Strain()
+	return node.Starved && (s.shared || node.Full && s.guest.Load())
 }
 
 // owedFor is for how long the cell has had grants that have not reached the node.

@@ -79,6 +79,8 @@ type session struct {
 	blocked []uint64
 	// grace is how much more silence than usual its sponsors then allowed.
 	grace time.Duration
+	// shared says that the node was then short of time, and its neighbours too.
+	shared bool
 	// timeLeft is how long it then had on a lossy way, or zero.
 	timeLeft time.Duration
 	// pages is the events that wait to be sent, at most one answer for each link.

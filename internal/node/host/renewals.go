@@ -62,18 +62,17 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 	r.holder.with(func(time.Duration) { r.holder.core.Unfollow(session, cell) })
 }
 
-// Renew passes on a controller's renewal. It returns those of the session's cells that give this node no permits,
-// and its [permit.Holder.Grace] and [permit.Holder.TimeLeft].
-func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (overdue []group.ID, grace, left time.Duration) {
+// Renew passes on a controller's renewal.
+func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (outlook permit.Outlook) {
 	r.holder.with(func(now time.Duration) {
+		r.holder.compare(now)
 		blocked.Cells = slices.Concat(blocked.Cells, r.holder.behind[session])
 		r.holder.core.SetBeat(now + untilWallBeat(permit.Cycle))
 		r.holder.core.Renew(now, session, sequence, blocked)
-		overdue = r.holder.core.Overdue(now, session)
-		grace = r.holder.core.Grace(now, session)
-		left = r.holder.core.TimeLeft(now, session)
+		outlook = r.holder.core.Outlook(now, session)
+		outlook.Shared = r.holder.neighbours.Shared(now)
 	})
-	return overdue, grace, left
+	return outlook
 }
 
 // Leave says that the node is stopping, and its sessions are about to move.
@@ -105,6 +104,10 @@ func (r *Renewals) end(session uint64, how func(uint64)) {
 func (r *Renewals) receive(from string, payload []byte) {
 	message := &wire.RenewalMessage{}
 	if message.UnmarshalVT(payload) != nil {
+		return
+	}
+	if message.Load != wire.RenewalMessage_UNSAID {
+		r.holder.with(func(now time.Duration) { r.holder.hearLoad(now, from, message.Load) })
 		return
 	}
 	if message.Sponsor == nil {
