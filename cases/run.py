@@ -26,7 +26,7 @@ CASES_PER_LANE = (2, 1, 1)
 # Each commit is checked by all of this area, the known issues, and so many of the other cases.
 MAIN_AREA, SHARE = "failover", 40
 # These fill their cores on purpose, so they run only when they are named, and alone.
-ALONE = "overload"
+ALONE = ("overload", "density")
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
 
@@ -150,8 +150,8 @@ def main() -> int:
             parser.error(f"{name} is no case or area")
     if args.names:
         cases = [case for case in cases if case in args.names or case.partition("/")[0] in args.names]
-    if any(case.partition("/")[0] != ALONE for case in cases):
-        cases = [case for case in cases if case.partition("/")[0] != ALONE]
+    if any(case.partition("/")[0] not in ALONE for case in cases):
+        cases = [case for case in cases if case.partition("/")[0] not in ALONE]
     if args.known_issues:
         cases = [case for case in cases if case in known]
     if args.share_of:

@@ -172,7 +172,7 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 	if err != nil {
 		return failf(ErrInvalid, "%v", err)
 	}
-	if size >= costlyCopyBytes && s.full(size) {
+	if size >= costlyCopyBytes && s.full(batch, size) {
 		return errBacklog
 	}
 	now := time.Now()
@@ -203,7 +203,8 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 	if s.life.Err() != nil {
 		return errSessionClosed
 	}
-	if s.pipeline.Full(size) {
+	w.Inherited = endsInheritance(batch)
+	if !w.Inherited && s.pipeline.Full(size) {
 		return errBacklog
 	}
 	for _, m := range batch {
@@ -223,11 +224,23 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 // costlyCopyBytes is the size from which a write that will be refused is worth finding out before it is copied.
 const costlyCopyBytes = 16 << 10
 
-func (s *Session) full(bytes int) bool {
+func (s *Session) full(batch []Mutation, bytes int) bool {
 	s.mu.Lock()
 	defer s.unlock()
-	return s.pipeline.Full(bytes)
+	return !endsInheritance(batch) && s.pipeline.Full(bytes)
 }
+
+// endsInheritance reports whether a batch has only first writes of pushed leases, whose values grow little. An heir makes
+// one for each of its records at once. The caller holds the session's lock.
+func endsInheritance(batch []Mutation) bool {
+	return !slices.ContainsFunc(batch, func(m Mutation) bool {
+		l := m.Lease
+		return !l.pushed || l.writes.Next() > 1 || len(m.Value) > 2*len(l.value)+inheritedGrowthBytes
+	})
+}
+
+// inheritedGrowthBytes is by how much such a value may outgrow twice the inherited one.
+const inheritedGrowthBytes = 4 << 10
 
 var errBacklog = failf(ErrRefused, "the session has too many operations unfinished")
 

@@ -23,7 +23,12 @@ const (
 // Weight is what an operation counts for against credit.
 func Weight(operation *wire.Operation) int {
 	weight := limits.OperationWeight + operation.SizeVT()
-	if operation.GetAcquire() != nil {
+	switch acquire := operation.GetAcquire(); {
+	case acquire == nil:
+	case len(acquire.Create) > 0:
+		// No value comes back but its own.
+		weight += limits.OperationWeight
+	default:
 		weight += limits.AcquireWeight
 	}
 	return weight

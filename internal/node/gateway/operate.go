@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -9,7 +10,6 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/buffers"
@@ -33,9 +33,10 @@ type pipeline struct {
 	server       *Server
 	share        *inflow.Share
 	ready, freed sleep.Signal
-	// accounts and independent belong to the goroutine that receives.
+	// accounts belongs to the goroutine that receives, and serving has those that serve their lines.
 	accounts    map[group.ID]*account
-	independent bool
+	serving     sync.WaitGroup
+	independent atomic.Bool
 
 	mu sync.Mutex
 	// free is how much the unfinished operations hold outside the node's pool.
@@ -53,6 +54,7 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 	p := &pipeline{server: g, share: inflow.ShareOf(stream.Context()), ready: sleep.NewSignal(), freed: sleep.NewSignal(), accounts: map[group.ID]*account{}}
 	go func() {
 		err := endOfInput(g.receive(stream, p))
+		p.serving.Wait()
 		for _, a := range p.accounts {
 			g.memory.leave(a.writeShare)
 		}
@@ -112,11 +114,7 @@ func sendResults(stream kestrelv1.Ownership_OperateServer, response *kestrelv1.O
 func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) error {
 	who := newCaller(stream.Context(), "")
 	request := &kestrelv1.OperateRequest{}
-	var batch []*route.Operation
-	flush := func() {
-		g.config.Caller.Submit(batch...)
-		batch = buffers.Emptied(batch)
-	}
+	begun := &batch{caller: g.config.Caller}
 	for {
 		*request = kestrelv1.OperateRequest{Operations: buffers.Emptied(request.Operations)}
 		if err := stream.RecvMsg(request); err != nil {
@@ -128,21 +126,19 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		if request.Session != "" && request.Session != who.token {
 			who = newCaller(stream.Context(), request.Session)
 		}
-		p.independent = p.independent || request.IndependentWrites
+		if request.IndependentWrites {
+			p.independent.Store(true)
+		}
 		now := time.Now()
 		g.reads.NoteCall(who.connection, now)
 		for _, op := range request.Operations {
-			held, err := p.reserve(stream.Context(), who, op, flush)
-			if err != nil {
-				flush()
+			deadline := inflow.AnswerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
+			if err := p.admit(stream.Context(), arrival{who: who, op: op, deadline: deadline}, begun); err != nil {
+				begun.flush()
 				return err
 			}
-			deadline := inflow.AnswerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
-			if routed := g.begin(who, op, deadline, p, held); routed != nil {
-				batch = append(batch, routed)
-			}
 		}
-		flush()
+		begun.flush()
 	}
 }
 
@@ -167,7 +163,7 @@ func (p *pipeline) finish(result *kestrelv1.OperationResult, held charge) {
 }
 
 func (p *pipeline) succession() succession {
-	if p.independent {
+	if p.independent.Load() {
 		return independent
 	}
 	return negotiable

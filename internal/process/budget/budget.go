@@ -17,6 +17,7 @@ type Share int
 // The shares.
 const (
 	ClientWrites Share = iota // writes that this node has taken from its clients and not yet answered
+	Lines                     // operations that have been read, and wait for the memory of ClientWrites
 	CellWrites                // writes that this node's leaders have taken and not yet applied
 	Reads                     // answers that clients have not read
 	Watches                   // events on their way to watchers
@@ -46,6 +47,7 @@ const (
 // a share would buy no speed.
 var shares = [...]struct{ percent, ceiling int64 }{
 	ClientWrites: {4, 128 * mib},
+	Lines:        {1, 32 * mib},
 	CellWrites:   {4, 128 * mib},
 	Reads:        {4, 128 * mib},
 	Watches:      {2, 256 * mib},

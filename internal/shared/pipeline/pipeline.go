@@ -38,6 +38,9 @@ type Operation[T any] struct {
 	Deadline time.Time
 	// Once forbids a second attempt.
 	Once bool
+	// Inherited says that this is the first write of a record that the session did not ask for, and about as large as
+	// the value that it replaces. The session's capacity bounds those, so they do not fill the pipeline.
+	Inherited bool
 	// Places has, for a write, one entry for each of its leases. Submit sets the sequences.
 	Places []Place[T]
 
@@ -107,6 +110,14 @@ func (p *Pipeline[T]) Full(bytes int) bool {
 	return full
 }
 
+// count adds an operation to the unfinished ones, or with a sign of -1 takes it away.
+func (p *Pipeline[T]) count(o *Operation[T], sign int) {
+	if !o.Inherited {
+		p.unfinished += sign
+		p.unfinishedBytes += sign * o.Bytes
+	}
+}
+
 // Waiting reports whether any operation has yet to be sent.
 func (p *Pipeline[T]) Waiting() bool { return len(p.ready) > 0 }
 
@@ -126,8 +137,7 @@ func (p *Pipeline[T]) Submit(o *Operation[T], now time.Time) {
 		o.lane.sharedUntil = now.Add(beat.SharedFor)
 	}
 	o.lane.unfinished++
-	p.unfinished++
-	p.unfinishedBytes += o.Bytes
+	p.count(o, 1)
 	for i := range o.Places {
 		o.Places[i].join(o)
 	}
@@ -287,8 +297,7 @@ func (p *Pipeline[T]) Break(link Link) (failed []*Operation[T]) {
 func (p *Pipeline[T]) End(o *Operation[T], verdict Verdict) {
 	inFlight := p.land(o)
 	o.ended, o.uncertain = true, o.uncertain || inFlight
-	p.unfinished--
-	p.unfinishedBytes -= o.Bytes
+	p.count(o, -1)
 	p.leave(o.lane)
 	// The next write waits at its node for this one, whose sequence the cell may never reach. It is
 	// sent again without it, unless that node knows to go on.

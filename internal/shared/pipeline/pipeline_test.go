@@ -190,3 +190,19 @@ func TestOnlyABacklogThatGoesOnGrowingIsCutShort(t *testing.T) {
 	s.serve(3*time.Second, 0)
 	require.False(t, s.Waiting())
 }
+
+func TestAnHeirsFirstWritesLeaveRoomForItsOthers(t *testing.T) {
+	s := newSession()
+	var firsts []*operation
+	for range 100_000 {
+		o := &operation{Home: "east", Bytes: 4 << 10, Inherited: true, Places: []pipeline.Place[struct{}]{{Chain: &pipeline.Chain[struct{}]{}}}}
+		s.Submit(o, s.now)
+		firsts = append(firsts, o)
+	}
+	require.False(t, s.Full(1))
+	s.write("west", 1<<16, 1)
+	for _, o := range firsts {
+		s.End(o, pipeline.Decided)
+	}
+	require.True(t, s.Full(1), "their end frees nothing")
+}
