@@ -828,6 +828,8 @@ type Request struct {
 	KnownFence uint64 `protobuf:"varint,210,opt,name=known_fence,json=knownFence,proto3" json:"known_fence,omitempty"`
 	// With a frame: the followers that were sent a copy.
 	CopiedTo []string `protobuf:"bytes,150,rep,name=copied_to,json=copiedTo,proto3" json:"copied_to,omitempty"`
+	// With a frame: how many of its bytes are leases' first writes, as their credit counts them.
+	FirstBytes uint32 `protobuf:"varint,230,opt,name=first_bytes,json=firstBytes,proto3" json:"first_bytes,omitempty"`
 	// Spare bytes that are encoded just before the command of such a frame, so that it becomes an entry where it lies.
 	HeaderRoom    []byte `protobuf:"bytes,500,opt,name=header_room,json=headerRoom,proto3" json:"header_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1011,6 +1013,13 @@ func (x *Request) GetCopiedTo() []string {
 	return nil
 }
 
+func (x *Request) GetFirstBytes() uint32 {
+	if x != nil {
+		return x.FirstBytes
+	}
+	return 0
+}
+
 func (x *Request) GetHeaderRoom() []byte {
 	if x != nil {
 		return x.HeaderRoom
@@ -1060,7 +1069,9 @@ type Reply struct {
 	// To a subscriber in the successor region: the voters that would take its first writes after the loss of the leader's.
 	Survivors []string `protobuf:"bytes,150,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// With a page: the cell is too large for the leader's connections, so every first write should be copied to them.
-	CopyAll       bool `protobuf:"varint,159,opt,name=copy_all,json=copyAll,proto3" json:"copy_all,omitempty"`
+	CopyAll bool `protobuf:"varint,159,opt,name=copy_all,json=copyAll,proto3" json:"copy_all,omitempty"`
+	// With a page, or in the answer to first writes: how many bytes of those the receiver may have in flight.
+	FirstCredit   uint64 `protobuf:"varint,230,opt,name=first_credit,json=firstCredit,proto3" json:"first_credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1286,13 @@ func (x *Reply) GetCopyAll() bool {
 		return x.CopyAll
 	}
 	return false
+}
+
+func (x *Reply) GetFirstCredit() uint64 {
+	if x != nil {
+		return x.FirstCredit
+	}
+	return 0
 }
 
 // DesiredVoters names the sites that should vote, the preferred leader first.
@@ -1673,7 +1691,9 @@ type Heartbeat struct {
 	UnsyncedTerm  uint64 `protobuf:"varint,210,opt,name=unsynced_term,json=unsyncedTerm,proto3" json:"unsynced_term,omitempty"`
 	UnsyncedIndex uint64 `protobuf:"varint,211,opt,name=unsynced_index,json=unsyncedIndex,proto3" json:"unsynced_index,omitempty"`
 	// The sender's mark outlives a reboot.
-	DurableMark   bool `protobuf:"varint,212,opt,name=durable_mark,json=durableMark,proto3" json:"durable_mark,omitempty"`
+	DurableMark bool `protobuf:"varint,212,opt,name=durable_mark,json=durableMark,proto3" json:"durable_mark,omitempty"`
+	// One more than the KiB of log that the sender could take at once.
+	RoomKib       uint32 `protobuf:"varint,230,opt,name=room_kib,json=roomKib,proto3" json:"room_kib,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2077,6 +2097,13 @@ func (x *Heartbeat) GetDurableMark() bool {
 		return x.DurableMark
 	}
 	return false
+}
+
+func (x *Heartbeat) GetRoomKib() uint32 {
+	if x != nil {
+		return x.RoomKib
+	}
+	return 0
 }
 
 // History is what a disk from before stamps can show of whose it is.
@@ -3792,7 +3819,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x91\x05\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xb3\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -3818,8 +3845,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\vknown_fence\x18\xd2\x01 \x01(\x04R\n" +
 	"knownFence\x12\x1c\n" +
 	"\tcopied_to\x18\x96\x01 \x03(\tR\bcopiedTo\x12 \n" +
+	"\vfirst_bytes\x18\xe6\x01 \x01(\rR\n" +
+	"firstBytes\x12 \n" +
 	"\vheader_room\x18\xf4\x03 \x01(\fR\n" +
-	"headerRoom\"\xbe\x06\n" +
+	"headerRoom\"\xe2\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3848,7 +3877,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bcrowding\x18Q \x01(\rR\bcrowding\x12#\n" +
 	"\rmost_crowding\x18R \x01(\rR\fmostCrowding\x12\x1d\n" +
 	"\tsurvivors\x18\x96\x01 \x03(\tR\tsurvivors\x12\x1a\n" +
-	"\bcopy_all\x18\x9f\x01 \x01(\bR\acopyAll\"V\n" +
+	"\bcopy_all\x18\x9f\x01 \x01(\bR\acopyAll\x12\"\n" +
+	"\ffirst_credit\x18\xe6\x01 \x01(\x04R\vfirstCredit\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +
@@ -3896,7 +3926,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xc6\f\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xe2\f\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3959,7 +3989,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"awaitsLeap\x12$\n" +
 	"\runsynced_term\x18\xd2\x01 \x01(\x04R\funsyncedTerm\x12&\n" +
 	"\x0eunsynced_index\x18\xd3\x01 \x01(\x04R\runsyncedIndex\x12\"\n" +
-	"\fdurable_mark\x18\xd4\x01 \x01(\bR\vdurableMarkB\r\n" +
+	"\fdurable_mark\x18\xd4\x01 \x01(\bR\vdurableMark\x12\x1a\n" +
+	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKibB\r\n" +
 	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +

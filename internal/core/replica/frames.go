@@ -23,6 +23,7 @@ const (
 type streams struct {
 	stream.Intake
 	budget stream.Budget
+	firsts stream.FirstBudget
 	// askers are told when the leader is no longer the one last named.
 	askers []asker
 	leader string
@@ -35,15 +36,6 @@ type streams struct {
 type asker struct {
 	site, origin string
 	until        time.Duration
-}
-
-// credit is how much all streams together may have in flight.
-func (r *Replica) credit() int {
-	if r.tooBusyFor(largeCommandBytes + 1) {
-		return 0
-	}
-	// Each stream may end a frame beyond its credit, so only half of any room is offered.
-	return min(r.streams.budget.At(r.now, r.steering.quorumRoundTrip), r.WriteBytes/2, (r.logSpace()+r.proposals.bytes)/2)
 }
 
 // tooBusyFor reports whether a command of some size must be refused. Streams that keep to their
@@ -68,10 +60,16 @@ func (r *Replica) onFrame(c serving.Caller, frame *wire.Request) {
 	r.countWriter(cmp.Or(c.Origin, c.Site), frame.Command)
 	r.awaitBeat()
 	hungry, bytes, arrivedAt := frame.Hungry, len(frame.Command), r.now
+	firstBytes := min(int(frame.FirstBytes), bytes)
+	ahead := r.streams.firsts.Take(firstBytes)
 	p := r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
 		r.streams.Finish(inlet, c.Sequence, hungry, outcome == wire.Reply_OK)
 		if outcome == wire.Reply_OK {
 			r.streams.budget.Observe(bytes, hungry, arrivedAt, r.now, r.steering.quorumRoundTrip)
+		}
+		if firstBytes > 0 {
+			r.streams.firsts.Finish(firstBytes, ahead, r.now-arrivedAt, r.steering.quorumRoundTrip)
+			c.FirstCredit = r.firstCredit(r.streams.FirstSenders(r.now))
 		}
 		r.reply(c, outcome, answer)
 	})

@@ -37,6 +37,9 @@ func (r served) Reply(c serving.Caller, outcome wire.Reply_Outcome, body []byte)
 func (r served) Push(c serving.Caller, page, next []byte) {
 	reply := r.newReply(c, wire.Reply_OK, page)
 	reply.Next = next
+	if r.Bursting() {
+		reply.FirstCredit = r.firstCredit(r.heirNodes())
+	}
 	reply.CopyAll = r.footprint.live > copyAllAboveBytes
 	r.Network.Reply(c.Site, PathRequest, reply)
 }

@@ -98,6 +98,7 @@ func (r *Replica) newReply(c serving.Caller, outcome wire.Reply_Outcome, body []
 		Leader: r.named(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
 		Origin: c.Origin, Sequence: c.Sequence, Progress: c.Progress, Starved: r.LeaderStarved() || r.Starved && r.role == raft.StateLeader,
 	}
+	reply.FirstCredit = c.FirstCredit
 	r.noteEmbargo(reply)
 	if c.Sequence != 0 {
 		r.describeBeat(reply)

@@ -14,7 +14,8 @@ const maxInlets = 1 << 14
 type Intake struct {
 	inlets map[uint64]*Inlet
 	// hungry counts the streams that use most of their windows.
-	hungry int
+	hungry  int
+	senders senders
 }
 
 // Inlet is a leader's end of one stream.
@@ -26,6 +27,8 @@ type Inlet struct {
 	// hungry counts the unanswered frames whose sender wanted more.
 	hungry int
 	usedAt time.Duration
+	// firstsIn is the period in which it last sent first writes.
+	firstsIn int64
 }
 
 // Open reports whether the stream's frames may still be proposed in a term.
@@ -43,6 +46,9 @@ func (in *Intake) Take(frame *wire.Request, term uint64, now time.Duration) *Inl
 	}
 	if l == nil || !l.Open(term) || frame.Sequence != l.taken+1 {
 		return nil
+	}
+	if frame.FirstBytes > 0 {
+		in.senders.note(l, now)
 	}
 	if l.taken, l.usedAt = frame.Sequence, now; frame.Hungry {
 		if l.hungry++; l.hungry == 1 {

@@ -189,6 +189,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	if reply.Leader == site && (reply.Status != nil || reply.Sequence != 0) {
 		g.stream.window = int(min(reply.Window, maxWindow))
 	}
+	g.stream.firsts.learn(reply, now)
 	for _, peer := range reply.Status.GetPeers() {
 		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > presumedDeadAfter {
 			v.missedAt, news = now, news || now.Sub(v.missedAt) > presumedDeadAfter

@@ -61,7 +61,7 @@ func (r *runner) open() (*store.Store, error) {
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone, Barred: r.barred, Committed: r.committed,
 		WallTime: func() int64 { return time.Now().UnixMilli() },
 		TTL:      func() time.Duration { return h.Topology().Settings.SessionTTL() },
-		Allow:    r.tenant.allow, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
+		Allow:    r.tenant.allow, InflightBytes: h.resources.window(),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: r.exposures, Drained: h.Drained, FleetFormat: h.Format,
 		MachineID: machineID(), LeastWriteBytes: wal.LeastAppendBytes, PaddedBytes: disk.PaddedBytes, DurableMark: h.DurableMarkDir != "",
 		ReadPanicked: r.reportPanics(),

@@ -17,8 +17,6 @@ const (
 	// When a failover is near, all replicas put off checkpoints and compactions for this long. They
 	// then get as long again, so that a flapping controller cannot stop them for good.
 	hushFor = 4 * time.Second
-	// A leader's entries in flight to one follower may fill this part of the transport's share.
-	windowParts = 4
 )
 
 // resources are what the replicas of a node share: its memory, its disk and its attention.
@@ -47,6 +45,9 @@ func newResources(h *Host, replicas int) *resources {
 	gauge("kestrel_keys_limit_bytes", "The memory for keys above which this node's cells refuse new records.", func() int64 { return budget.Bytes(budget.Keys) })
 	return m
 }
+
+// window is how much of the log may be on its way to one replica: what its inbox takes while it is busy.
+func (m *resources) window() int { return m.inbox.LoneShare() }
 
 // DiskSpace describes the node's disk to those who place replicas.
 func (h *Host) DiskSpace() *wire.Echo_Room {

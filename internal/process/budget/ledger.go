@@ -15,6 +15,9 @@ func NewLedger(bytes int64) *Ledger { return &Ledger{size: bytes} }
 // Used is what all holders hold together.
 func (l *Ledger) Used() int64 { return l.used.Load() }
 
+// LoneShare is the most that a holder may have, while no other holds anything.
+func (l *Ledger) LoneShare() int { return int(l.size * greed / (greed + 1)) }
+
 // Overdrawn reports whether that is more than the share.
 func (l *Ledger) Overdrawn() bool { return l.Used() > l.size }
 

@@ -9,7 +9,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A copied frame becomes an entry in the memory in which it arrived. In a burst, fresh memory costs more in page faults
+// A copied frame becomes an entry in the memory in which it arrived, before Raft sees it. In a burst, fresh memory costs more in page faults
 // than all that is then done with it.
 
 // withHeader returns a header followed by a frame's command. That uses up the frame's headroom, if it lies just before the command.
@@ -30,4 +30,11 @@ func (c *Copied) Whole(header []byte) []byte {
 	whole := withHeader(header, c.frame)
 	c.checksum = crc32.Checksum(whole, castagnoli)
 	return whole
+}
+
+// Proposed frees the frame, of which Raft has made an entry of its own. The receiver may be nil.
+func (c *Copied) Proposed() {
+	if c != nil {
+		c.frame = nil
+	}
 }

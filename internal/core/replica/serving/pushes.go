@@ -26,6 +26,8 @@ type pushes struct {
 	retryAt  time.Duration
 	// queuedFor has the sites whose pages may not all have left.
 	queuedFor map[string]bool
+	// receivers says when each site last had news, if that was lately.
+	receivers map[string]time.Duration
 }
 
 type subscription struct {
@@ -63,7 +65,7 @@ func (s *Server) Subscribe(c Caller, request *wire.Request) {
 	default:
 		if p.byID == nil {
 			p.byID, p.byTopic = map[uint64]*subscription{}, map[string][]*subscription{}
-			p.queuedFor = map[string]bool{}
+			p.queuedFor, p.receivers = map[string]bool{}, map[string]time.Duration{}
 		}
 		u = &subscription{Caller: c, topic: topical.Topic(request.Query), query: bytes.Clone(request.Query)}
 		p.byID[c.ID], p.byTopic[u.topic] = u, append(p.byTopic[u.topic], u)
@@ -92,6 +94,7 @@ func (s *Server) push(changed []string) {
 	p := &s.pushes
 	for _, topic := range changed {
 		for _, u := range p.byTopic[topic] {
+			p.receivers[u.Site] = s.now
 			p.check(u)
 		}
 	}
@@ -128,7 +131,7 @@ func (s *Server) push(changed []string) {
 		}
 		s.replica.Push(u.Caller, answer, next)
 		s.recycle(answer)
-		p.queuedFor[u.Site] = true
+		p.queuedFor[u.Site], p.receivers[u.Site] = true, s.now
 		pushed += len(answer)
 		u.query, u.Progress, u.owed = next, u.Progress+uint64(len(answer)), false
 		if next == nil {
@@ -141,6 +144,9 @@ func (s *Server) push(changed []string) {
 
 // PagesDue reports whether some subscriber waits for a page to be made.
 func (s *Server) PagesDue() bool { return s.pushes.due.Len()+len(s.pushes.backedUp) > 0 }
+
+// Receivers is how many sites have lately had news, or are about to be sent some.
+func (s *Server) Receivers() int { return len(s.pushes.receivers) }
 
 // PagesQueued reports whether some that have been made may still wait in a connection.
 func (s *Server) PagesQueued() bool {
@@ -174,6 +180,7 @@ func (s *Server) AnswerSubscribers(at func(site string) bool) {
 // endSubscriptions sends the subscribers elsewhere, or only forgets those that have stopped renewing.
 func (s *Server) endSubscriptions(all bool) {
 	p := &s.pushes
+	maps.DeleteFunc(p.receivers, func(_ string, at time.Duration) bool { return s.now-at > receivesFor })
 	var over []uint64
 	for id, u := range p.byID {
 		if all || s.now > u.until {

@@ -26,6 +26,8 @@ type Caller struct {
 	ID, MembersIndex uint64
 	// These are echoed.
 	Sequence, Progress uint64
+	// FirstCredit, if set, goes with the answer.
+	FirstCredit uint64
 	// Bulk has the answer travel apart from the small ones.
 	Bulk bool
 }

@@ -7,6 +7,8 @@ import (
 const never = time.Duration(1<<63 - 1)
 
 const (
+	// A site counts as a receiver of news for this long after its last.
+	receivesFor = time.Second
 	// LeaderWait is how long a read or a command waits for there to be a leader. It is then refused.
 	LeaderWait = 600 * time.Millisecond
 	// TurnWait is how long a query waits for its turn. It is then answered "busy", before its caller repeats it.
