@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/config/provision"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/placement"
@@ -36,6 +37,9 @@ func initCommand() *cobra.Command {
 			fleet, err := topology.Load(args[0])
 			if err != nil {
 				return codedError{exitUsage, err}
+			}
+			if err := config.CheckPath(options.DataRoot); err != nil {
+				return usagef("--data-root: %w", err)
 			}
 			if options.DataRoot, err = filepath.Abs(options.DataRoot); err != nil {
 				return err

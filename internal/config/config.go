@@ -106,24 +106,23 @@ func (c *Config) complete(base string) error {
 	}
 	c.MarkDir = cmp.Or(c.MarkDir, filepath.Join(MarkRoot(c.ClusterID), c.Site))
 	for _, field := range []struct {
-		setting string
-		path    *string
+		setting  string
+		path     *string
+		optional bool
 	}{
-		{"topology", &c.Topology}, {"data_dir", &c.DataDir}, {"mark_dir", &c.MarkDir},
-		{"tls.ca", &c.TLS.CA}, {"tls.cert", &c.TLS.Cert}, {"tls.key", &c.TLS.Key}, {"tls.revoked", &c.TLS.Revoked},
+		{"topology", &c.Topology, false}, {"data_dir", &c.DataDir, false}, {"mark_dir", &c.MarkDir, false},
+		{"tls.ca", &c.TLS.CA, false}, {"tls.cert", &c.TLS.Cert, false}, {"tls.key", &c.TLS.Key, false}, {"tls.revoked", &c.TLS.Revoked, false},
+		{"founding", &c.Founding, true}, {"durable_mark_dir", &c.DurableMarkDir, true},
 	} {
+		if *field.path == "" && field.optional {
+			continue
+		}
 		if *field.path == "" {
 			return fmt.Errorf("%s is missing", field.setting)
 		}
-		if !filepath.IsAbs(*field.path) {
-			*field.path = filepath.Join(base, *field.path)
+		if err := resolve(base, field.path); err != nil {
+			return fmt.Errorf("%s: %w", field.setting, err)
 		}
-	}
-	if c.Founding != "" && !filepath.IsAbs(c.Founding) {
-		c.Founding = filepath.Join(base, c.Founding)
-	}
-	if c.DurableMarkDir != "" && !filepath.IsAbs(c.DurableMarkDir) {
-		c.DurableMarkDir = filepath.Join(base, c.DurableMarkDir)
 	}
 	if within, err := filepath.Rel(c.DataDir, c.MarkDir); err == nil && filepath.IsLocal(within) {
 		return errors.New("mark_dir is inside data_dir: a restored disk would bring its old marks along and pass for current")

@@ -3,12 +3,13 @@ package yamlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -55,7 +56,8 @@ func Decode(data []byte, into any) error {
 		return reword(mistakes.Errors)
 	}
 	if err != nil && !strings.HasPrefix(err.Error(), "yaml:") {
-		return err
+		// A value's own type has refused it, and knows neither its line nor its setting.
+		return cmp.Or(checkValues(data, into), err)
 	}
 	for err == nil {
 		var extra any
@@ -66,14 +68,7 @@ func Decode(data []byte, into any) error {
 	if !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w (common causes: a tab, a non-breaking space, wrong indentation or a missing colon)", err)
 	}
-	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
-		return err
-	}
-	if mistakes := misreadNumbers(&document, reflect.TypeOf(into)); len(mistakes) > 0 {
-		return reword(mistakes)
-	}
-	return nil
+	return checkValues(data, into)
 }
 
 func reword(mistakes []string) error {
@@ -81,15 +76,27 @@ func reword(mistakes []string) error {
 	text = unknownField.ReplaceAllString(text, `unknown setting "$1"`)
 	text = wrongType.ReplaceAllStringFunc(text, func(mistake string) string {
 		parts := wrongType.FindStringSubmatch(mistake)
-		return "the value" + parts[2] + " should be " + describe(parts[3])
+		advice := "the value" + parts[2] + " should be " + describe(parts[3])
+		if parts[1] == "str" && needsQuotes(strings.Trim(parts[2], " `")) {
+			advice += ", without quotes"
+		}
+		return advice
 	})
 	return errors.New(text)
+}
+
+// needsQuotes reports whether only quotes can have made text of a value.
+func needsQuotes(text string) bool {
+	plain := yaml.Node{Kind: yaml.ScalarNode, Value: text}
+	return slices.Contains([]string{"!!int", "!!float", "!!bool"}, plain.ShortTag())
 }
 
 func describe(goType string) string {
 	switch {
 	case goType == "time.Duration":
 		return "a duration with a unit, such as 80ms"
+	case goType == "slog.Level":
+		return "debug, info, warn or error"
 	case goType == "int":
 		return "a whole number"
 	case strings.HasPrefix(goType, "uint"):

@@ -79,8 +79,11 @@ func Check(rows []Row) error {
 	var valid dictionary[Word]
 	for i := range rows {
 		row := &rows[i]
-		if row.ID == "" || len(row.ID) > MaxIDBytes || !printable(row.ID) {
+		if row.ID == "" || len(row.ID) > MaxIDBytes {
 			return fmt.Errorf("host ID %.140q must be 1 to %d bytes of printable text", row.ID, MaxIDBytes)
+		}
+		if err := checkPrintable(row.ID, ""); err != nil {
+			return fmt.Errorf("host ID %q must be made of printable text: %w", row.ID, err)
 		}
 		if err := checkFields(row, &valid); err != nil {
 			return fmt.Errorf("host %q: %w", row.ID, err)
@@ -100,8 +103,8 @@ func checkFields(row *Row, valid *dictionary[Word]) error {
 			if err := CheckName(entry.Name); err != nil {
 				return err
 			}
-			if !printable(entry.Text) {
-				return fmt.Errorf("label %s is not printable text", entry.Name)
+			if err := checkPrintable(entry.Text, joiners); err != nil {
+				return fmt.Errorf("label %s is not printable text: %w", entry.Name, err)
 			}
 		}
 		switch {
@@ -122,8 +125,19 @@ func checkFields(row *Row, valid *dictionary[Word]) error {
 	return nil
 }
 
-func printable(text string) bool {
-	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) })
+// joiners have no width, but Persian words and emoji are spelled with them. IDs may not have them, since two would look the same.
+const joiners = "\u200c\u200d"
+
+func checkPrintable(text, allowed string) error {
+	if !utf8.ValidString(text) {
+		return errors.New("it is not UTF-8")
+	}
+	for i, r := range text {
+		if !unicode.IsGraphic(r) && !strings.ContainsRune(allowed, r) {
+			return fmt.Errorf("remove the invisible character %U after %q", r, text[:i])
+		}
+	}
+	return nil
 }
 
 var keywords = []string{"and", "or", "not", "in", "exists", "between"}

@@ -121,3 +121,10 @@ func TestDecodingStopsAtWhatNoReportCouldHold(t *testing.T) {
 		require.Less(t, allocations, 100.0, name)
 	}
 }
+
+func TestALabelMayHaveJoinersAndIsToldOfOtherInvisibleCharacters(t *testing.T) {
+	_, err := NewRow("h", nil, map[string]string{"room": "\u062e\u0627\u0646\u0647\u200c\u0647\u0627", "team": "\U0001F469\u200d\U0001F680"})
+	require.NoError(t, err)
+	_, err = NewRow("h", nil, map[string]string{"room": "ha\u200bll"})
+	require.ErrorContains(t, err, `U+200B after "ha"`)
+}
