@@ -139,6 +139,59 @@ func (Suspicion) EnumDescriptor() ([]byte, []int) {
 	return file_wire_group_proto_rawDescGZIP(), []int{1}
 }
 
+// Likeness is what the last comparison has shown of a replica's state.
+type Likeness int32
+
+const (
+	// Nothing shows a difference.
+	Likeness_ALIKE Likeness = 0
+	// It differs from that of most voters.
+	Likeness_ODD Likeness = 1
+	// It differs from another voter's, and no state has a majority.
+	Likeness_UNDECIDED Likeness = 2
+)
+
+// Enum value maps for Likeness.
+var (
+	Likeness_name = map[int32]string{
+		0: "ALIKE",
+		1: "ODD",
+		2: "UNDECIDED",
+	}
+	Likeness_value = map[string]int32{
+		"ALIKE":     0,
+		"ODD":       1,
+		"UNDECIDED": 2,
+	}
+)
+
+func (x Likeness) Enum() *Likeness {
+	p := new(Likeness)
+	*p = x
+	return p
+}
+
+func (x Likeness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Likeness) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_group_proto_enumTypes[2].Descriptor()
+}
+
+func (Likeness) Type() protoreflect.EnumType {
+	return &file_wire_group_proto_enumTypes[2]
+}
+
+func (x Likeness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Likeness.Descriptor instead.
+func (Likeness) EnumDescriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{2}
+}
+
 type Reply_Outcome int32
 
 const (
@@ -187,11 +240,11 @@ func (x Reply_Outcome) String() string {
 }
 
 func (Reply_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_group_proto_enumTypes[2].Descriptor()
+	return file_wire_group_proto_enumTypes[3].Descriptor()
 }
 
 func (Reply_Outcome) Type() protoreflect.EnumType {
-	return &file_wire_group_proto_enumTypes[2]
+	return &file_wire_group_proto_enumTypes[3]
 }
 
 func (x Reply_Outcome) Number() protoreflect.EnumNumber {
@@ -242,11 +295,11 @@ func (x Shortage_Disk) String() string {
 }
 
 func (Shortage_Disk) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_group_proto_enumTypes[3].Descriptor()
+	return file_wire_group_proto_enumTypes[4].Descriptor()
 }
 
 func (Shortage_Disk) Type() protoreflect.EnumType {
-	return &file_wire_group_proto_enumTypes[3]
+	return &file_wire_group_proto_enumTypes[4]
 }
 
 func (x Shortage_Disk) Number() protoreflect.EnumNumber {
@@ -1390,7 +1443,12 @@ type ReplicaStatus struct {
 	// The site keeps the files of a replica that had applied other entries than its group.
 	Forked bool `protobuf:"varint,201,opt,name=forked,proto3" json:"forked,omitempty"`
 	// The highest fence that the replica has applied.
-	Fence         uint64 `protobuf:"varint,210,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence    uint64   `protobuf:"varint,210,opt,name=fence,proto3" json:"fence,omitempty"`
+	Likeness Likeness `protobuf:"varint,330,opt,name=likeness,proto3,enum=kestrel.wire.Likeness" json:"likeness,omitempty"`
+	// As in Compared.
+	AlikeAtMs int64 `protobuf:"varint,331,opt,name=alike_at_ms,json=alikeAtMs,proto3" json:"alike_at_ms,omitempty"`
+	// The site keeps the files of a replica that was odd.
+	WasOdd        bool `protobuf:"varint,332,opt,name=was_odd,json=wasOdd,proto3" json:"was_odd,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,6 +1658,27 @@ func (x *ReplicaStatus) GetFence() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetLikeness() Likeness {
+	if x != nil {
+		return x.Likeness
+	}
+	return Likeness_ALIKE
+}
+
+func (x *ReplicaStatus) GetAlikeAtMs() int64 {
+	if x != nil {
+		return x.AlikeAtMs
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetWasOdd() bool {
+	if x != nil {
+		return x.WasOdd
+	}
+	return false
+}
+
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
 type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1693,7 +1772,9 @@ type Heartbeat struct {
 	// The sender's mark outlives a reboot.
 	DurableMark bool `protobuf:"varint,212,opt,name=durable_mark,json=durableMark,proto3" json:"durable_mark,omitempty"`
 	// One more than the KiB of log that the sender could take at once.
-	RoomKib       uint32 `protobuf:"varint,230,opt,name=room_kib,json=roomKib,proto3" json:"room_kib,omitempty"`
+	RoomKib uint32 `protobuf:"varint,230,opt,name=room_kib,json=roomKib,proto3" json:"room_kib,omitempty"`
+	// The index, own and hashing of the last comparison, unless that has found the sender to be like its group.
+	Compared      *Compared `protobuf:"bytes,330,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2104,6 +2185,13 @@ func (x *Heartbeat) GetRoomKib() uint32 {
 		return x.RoomKib
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetCompared() *Compared {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
 }
 
 // History is what a disk from before stamps can show of whose it is.
@@ -2812,7 +2900,8 @@ type Checkpoint struct {
 	// A running hash of the entries applied, from the first of format 7 on. It is zero before that.
 	Digest uint64 `protobuf:"fixed64,200,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The index of the first entry of its term's era, or zero if that is unknown or the first era.
-	EraBegan      uint64 `protobuf:"varint,201,opt,name=era_began,json=eraBegan,proto3" json:"era_began,omitempty"`
+	EraBegan      uint64    `protobuf:"varint,201,opt,name=era_began,json=eraBegan,proto3" json:"era_began,omitempty"`
+	Compared      *Compared `protobuf:"bytes,330,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2903,6 +2992,182 @@ func (x *Checkpoint) GetEraBegan() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetCompared() *Compared {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
+}
+
+// Compared is what a replica knows of the last comparison of its group's states. From format 8.
+type Compared struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry that began it, and that entry's date. Before the first, a group that is new in format 8 has its first entry's date.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	AtMs  int64  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Hashes of the state as of that entry: the replica's, and that of most voters. Either is zero if unknown.
+	Own    uint64 `protobuf:"fixed64,3,opt,name=own,proto3" json:"own,omitempty"`
+	Agreed uint64 `protobuf:"fixed64,4,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// The two differed when both were last known.
+	Odd bool `protobuf:"varint,5,opt,name=odd,proto3" json:"odd,omitempty"`
+	// The date of the last comparison in which they were the same.
+	AlikeAtMs int64 `protobuf:"varint,6,opt,name=alike_at_ms,json=alikeAtMs,proto3" json:"alike_at_ms,omitempty"`
+	// Only in a heartbeat: own is being worked out.
+	Hashing       bool `protobuf:"varint,7,opt,name=hashing,proto3" json:"hashing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Compared) Reset() {
+	*x = Compared{}
+	mi := &file_wire_group_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Compared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Compared) ProtoMessage() {}
+
+func (x *Compared) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Compared.ProtoReflect.Descriptor instead.
+func (*Compared) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Compared) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Compared) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Compared) GetOwn() uint64 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *Compared) GetAgreed() uint64 {
+	if x != nil {
+		return x.Agreed
+	}
+	return 0
+}
+
+func (x *Compared) GetOdd() bool {
+	if x != nil {
+		return x.Odd
+	}
+	return false
+}
+
+func (x *Compared) GetAlikeAtMs() int64 {
+	if x != nil {
+		return x.AlikeAtMs
+	}
+	return 0
+}
+
+func (x *Compared) GetHashing() bool {
+	if x != nil {
+		return x.Hashing
+	}
+	return false
+}
+
+// ComparisonStep is an entry of a comparison. It has one of three parts.
+type ComparisonStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Begin bool                   `protobuf:"varint,1,opt,name=begin,proto3" json:"begin,omitempty"`
+	// Most voters have that hash for the comparison that began at the index.
+	Index  uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Agreed uint64 `protobuf:"fixed64,3,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// From an odd replica: the highest fence that it may have handed out.
+	FenceFloor    uint64 `protobuf:"varint,4,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComparisonStep) Reset() {
+	*x = ComparisonStep{}
+	mi := &file_wire_group_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComparisonStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComparisonStep) ProtoMessage() {}
+
+func (x *ComparisonStep) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComparisonStep.ProtoReflect.Descriptor instead.
+func (*ComparisonStep) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ComparisonStep) GetBegin() bool {
+	if x != nil {
+		return x.Begin
+	}
+	return false
+}
+
+func (x *ComparisonStep) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ComparisonStep) GetAgreed() uint64 {
+	if x != nil {
+		return x.Agreed
+	}
+	return 0
+}
+
+func (x *ComparisonStep) GetFenceFloor() uint64 {
+	if x != nil {
+		return x.FenceFloor
+	}
+	return 0
+}
+
 // Identity is what a replica must remember about itself.
 type Identity struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2947,7 +3212,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3224,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3237,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{20}
+	return file_wire_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -3131,7 +3396,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3408,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3421,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{21}
+	return file_wire_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HighWater) GetSite() uint64 {
@@ -3204,6 +3469,8 @@ type Proposal struct {
 	AtMs int64 `protobuf:"varint,8,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// What the proposer was told before a vouch. The first proposal of an era raises the fences above it.
 	KnownFence uint64 `protobuf:"varint,210,opt,name=known_fence,json=knownFence,proto3" json:"known_fence,omitempty"`
+	// In place of a command. From format 8.
+	Comparison *ComparisonStep `protobuf:"bytes,330,opt,name=comparison,proto3" json:"comparison,omitempty"`
 	// Nobody may learn of the command's effects until so long after it was proposed.
 	HoldUs        uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3212,7 +3479,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3491,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3504,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{22}
+	return file_wire_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -3296,6 +3563,13 @@ func (x *Proposal) GetKnownFence() uint64 {
 	return 0
 }
 
+func (x *Proposal) GetComparison() *ComparisonStep {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
 func (x *Proposal) GetHoldUs() uint64 {
 	if x != nil {
 		return x.HoldUs
@@ -3323,7 +3597,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3609,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3622,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{23}
+	return file_wire_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -3443,7 +3717,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3729,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3742,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{24}
+	return file_wire_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Entry) GetType() int32 {
@@ -3520,7 +3794,7 @@ type Abridgement struct {
 
 func (x *Abridgement) Reset() {
 	*x = Abridgement{}
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3806,7 @@ func (x *Abridgement) String() string {
 func (*Abridgement) ProtoMessage() {}
 
 func (x *Abridgement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3819,7 @@ func (x *Abridgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abridgement.ProtoReflect.Descriptor instead.
 func (*Abridgement) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{25}
+	return file_wire_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Abridgement) GetSite() string {
@@ -3596,7 +3870,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[26]
+	mi := &file_wire_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3882,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[26]
+	mi := &file_wire_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3895,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{26}
+	return file_wire_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -3681,7 +3955,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[27]
+	mi := &file_wire_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3967,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[27]
+	mi := &file_wire_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +4163,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xaf\b\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x9f\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3916,7 +4190,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\rmark_vanished\x18\\ \x01(\bR\fmarkVanished\x126\n" +
 	"\tsuspicion\x18\xc8\x01 \x01(\x0e2\x17.kestrel.wire.SuspicionR\tsuspicion\x12\x17\n" +
 	"\x06forked\x18\xc9\x01 \x01(\bR\x06forked\x12\x15\n" +
-	"\x05fence\x18\xd2\x01 \x01(\x04R\x05fence\x1a\xdc\x01\n" +
+	"\x05fence\x18\xd2\x01 \x01(\x04R\x05fence\x123\n" +
+	"\blikeness\x18\xca\x02 \x01(\x0e2\x16.kestrel.wire.LikenessR\blikeness\x12\x1f\n" +
+	"\valike_at_ms\x18\xcb\x02 \x01(\x03R\talikeAtMs\x12\x18\n" +
+	"\awas_odd\x18\xcc\x02 \x01(\bR\x06wasOdd\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -3926,7 +4203,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xe2\f\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\x97\r\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3990,7 +4267,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\runsynced_term\x18\xd2\x01 \x01(\x04R\funsyncedTerm\x12&\n" +
 	"\x0eunsynced_index\x18\xd3\x01 \x01(\x04R\runsyncedIndex\x12\"\n" +
 	"\fdurable_mark\x18\xd4\x01 \x01(\bR\vdurableMark\x12\x1a\n" +
-	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKibB\r\n" +
+	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKib\x123\n" +
+	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcomparedB\r\n" +
 	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
@@ -4057,7 +4335,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
 	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12%\n" +
-	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xf0\x01\n" +
+	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xa5\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4069,7 +4347,22 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x06R\x06origin\x12\x17\n" +
 	"\ahold_us\x18\x06 \x01(\x04R\x06holdUs\x12\x17\n" +
 	"\x06digest\x18\xc8\x01 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tera_began\x18\xc9\x01 \x01(\x04R\beraBegan\"\xdd\x04\n" +
+	"\tera_began\x18\xc9\x01 \x01(\x04R\beraBegan\x123\n" +
+	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcompared\"\xab\x01\n" +
+	"\bCompared\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x10\n" +
+	"\x03own\x18\x03 \x01(\x06R\x03own\x12\x16\n" +
+	"\x06agreed\x18\x04 \x01(\x06R\x06agreed\x12\x10\n" +
+	"\x03odd\x18\x05 \x01(\bR\x03odd\x12\x1e\n" +
+	"\valike_at_ms\x18\x06 \x01(\x03R\talikeAtMs\x12\x18\n" +
+	"\ahashing\x18\a \x01(\bR\ahashing\"u\n" +
+	"\x0eComparisonStep\x12\x14\n" +
+	"\x05begin\x18\x01 \x01(\bR\x05begin\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06agreed\x18\x03 \x01(\x06R\x06agreed\x12\x1f\n" +
+	"\vfence_floor\x18\x04 \x01(\x04R\n" +
+	"fenceFloor\"\xdd\x04\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -4099,7 +4392,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\x06R\alineage\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x8d\x02\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xcc\x02\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -4109,7 +4402,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x13\n" +
 	"\x05at_ms\x18\b \x01(\x03R\x04atMs\x12 \n" +
 	"\vknown_fence\x18\xd2\x01 \x01(\x04R\n" +
-	"knownFence\x12\x17\n" +
+	"knownFence\x12=\n" +
+	"\n" +
+	"comparison\x18\xca\x02 \x01(\v2\x1c.kestrel.wire.ComparisonStepR\n" +
+	"comparison\x12\x17\n" +
 	"\ahold_us\x18( \x01(\x04R\x06holdUsJ\x04\b\x04\x10\x05\"\xa4\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
@@ -4154,7 +4450,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\fNO_SUSPICION\x10\x00\x12\x0e\n" +
 	"\n" +
 	"BROKEN_END\x10\x01\x12\x11\n" +
-	"\rOTHER_MACHINE\x10\x02B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\rOTHER_MACHINE\x10\x02*-\n" +
+	"\bLikeness\x12\t\n" +
+	"\x05ALIKE\x10\x00\x12\a\n" +
+	"\x03ODD\x10\x01\x12\r\n" +
+	"\tUNDECIDED\x10\x02B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_group_proto_rawDescOnce sync.Once
@@ -4168,98 +4468,105 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 	return file_wire_group_proto_rawDescData
 }
 
-var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Suspicion)(0),             // 1: kestrel.wire.Suspicion
-	(Reply_Outcome)(0),         // 2: kestrel.wire.Reply.Outcome
-	(Shortage_Disk)(0),         // 3: kestrel.wire.Shortage.Disk
-	(*Envelope)(nil),           // 4: kestrel.wire.Envelope
-	(*Run)(nil),                // 5: kestrel.wire.Run
-	(*LogProbe)(nil),           // 6: kestrel.wire.LogProbe
-	(*Consignment)(nil),        // 7: kestrel.wire.Consignment
-	(*Tombstone)(nil),          // 8: kestrel.wire.Tombstone
-	(*Request)(nil),            // 9: kestrel.wire.Request
-	(*Reply)(nil),              // 10: kestrel.wire.Reply
-	(*DesiredVoters)(nil),      // 11: kestrel.wire.DesiredVoters
-	(*ReplicaStatus)(nil),      // 12: kestrel.wire.ReplicaStatus
-	(*Heartbeat)(nil),          // 13: kestrel.wire.Heartbeat
-	(*History)(nil),            // 14: kestrel.wire.History
-	(*Pedigree)(nil),           // 15: kestrel.wire.Pedigree
-	(*Shortage)(nil),           // 16: kestrel.wire.Shortage
-	(*RecoveryElection)(nil),   // 17: kestrel.wire.RecoveryElection
-	(*Pledge)(nil),             // 18: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 19: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 20: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 21: kestrel.wire.Member
-	(*Membership)(nil),         // 22: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 23: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 24: kestrel.wire.Identity
-	(*HighWater)(nil),          // 25: kestrel.wire.HighWater
-	(*Proposal)(nil),           // 26: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 27: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 28: kestrel.wire.Entry
-	(*Abridgement)(nil),        // 29: kestrel.wire.Abridgement
-	(*LogRecord)(nil),          // 30: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 31: kestrel.wire.ReplicaStatus.Peer
-	(*Withdrawal)(nil),         // 32: kestrel.wire.Withdrawal
-	(*Dates)(nil),              // 33: kestrel.wire.Dates
-	(*Barrier)(nil),            // 34: kestrel.wire.Barrier
+	(Likeness)(0),              // 2: kestrel.wire.Likeness
+	(Reply_Outcome)(0),         // 3: kestrel.wire.Reply.Outcome
+	(Shortage_Disk)(0),         // 4: kestrel.wire.Shortage.Disk
+	(*Envelope)(nil),           // 5: kestrel.wire.Envelope
+	(*Run)(nil),                // 6: kestrel.wire.Run
+	(*LogProbe)(nil),           // 7: kestrel.wire.LogProbe
+	(*Consignment)(nil),        // 8: kestrel.wire.Consignment
+	(*Tombstone)(nil),          // 9: kestrel.wire.Tombstone
+	(*Request)(nil),            // 10: kestrel.wire.Request
+	(*Reply)(nil),              // 11: kestrel.wire.Reply
+	(*DesiredVoters)(nil),      // 12: kestrel.wire.DesiredVoters
+	(*ReplicaStatus)(nil),      // 13: kestrel.wire.ReplicaStatus
+	(*Heartbeat)(nil),          // 14: kestrel.wire.Heartbeat
+	(*History)(nil),            // 15: kestrel.wire.History
+	(*Pedigree)(nil),           // 16: kestrel.wire.Pedigree
+	(*Shortage)(nil),           // 17: kestrel.wire.Shortage
+	(*RecoveryElection)(nil),   // 18: kestrel.wire.RecoveryElection
+	(*Pledge)(nil),             // 19: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 20: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 21: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 22: kestrel.wire.Member
+	(*Membership)(nil),         // 23: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 24: kestrel.wire.Checkpoint
+	(*Compared)(nil),           // 25: kestrel.wire.Compared
+	(*ComparisonStep)(nil),     // 26: kestrel.wire.ComparisonStep
+	(*Identity)(nil),           // 27: kestrel.wire.Identity
+	(*HighWater)(nil),          // 28: kestrel.wire.HighWater
+	(*Proposal)(nil),           // 29: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 30: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 31: kestrel.wire.Entry
+	(*Abridgement)(nil),        // 32: kestrel.wire.Abridgement
+	(*LogRecord)(nil),          // 33: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 34: kestrel.wire.ReplicaStatus.Peer
+	(*Withdrawal)(nil),         // 35: kestrel.wire.Withdrawal
+	(*Dates)(nil),              // 36: kestrel.wire.Dates
+	(*Barrier)(nil),            // 37: kestrel.wire.Barrier
 }
 var file_wire_group_proto_depIdxs = []int32{
-	27, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	13, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
-	9,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	17, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
-	18, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	19, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	20, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	8,  // 7: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	7,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
-	6,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
-	5,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	32, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
-	33, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
-	34, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
-	9,  // 14: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
-	28, // 15: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
-	5,  // 16: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
-	27, // 17: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	11, // 18: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	19, // 19: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	2,  // 20: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	12, // 21: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	11, // 22: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	31, // 23: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	16, // 24: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	30, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	14, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
+	10, // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	18, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
+	19, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	20, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	21, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	9,  // 7: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	8,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	7,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
+	6,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
+	35, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
+	36, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
+	37, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
+	10, // 14: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
+	31, // 15: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
+	6,  // 16: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
+	30, // 17: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	12, // 18: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	20, // 19: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	3,  // 20: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	13, // 21: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	12, // 22: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	34, // 23: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	17, // 24: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 25: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
 	1,  // 26: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
-	16, // 27: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 28: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	14, // 29: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	25, // 30: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	15, // 31: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	3,  // 32: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 33: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	23, // 34: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	21, // 35: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	11, // 36: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	5,  // 37: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	22, // 38: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	5,  // 39: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	25, // 40: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	1,  // 41: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
-	11, // 42: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	28, // 43: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	29, // 44: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	24, // 45: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	28, // 46: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	2,  // 27: kestrel.wire.ReplicaStatus.likeness:type_name -> kestrel.wire.Likeness
+	17, // 28: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 29: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	15, // 30: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	28, // 31: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	25, // 32: kestrel.wire.Heartbeat.compared:type_name -> kestrel.wire.Compared
+	16, // 33: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	4,  // 34: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 35: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	24, // 36: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	22, // 37: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	12, // 38: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	6,  // 39: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	23, // 40: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	25, // 41: kestrel.wire.Checkpoint.compared:type_name -> kestrel.wire.Compared
+	6,  // 42: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	28, // 43: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 44: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	12, // 45: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	26, // 46: kestrel.wire.Proposal.comparison:type_name -> kestrel.wire.ComparisonStep
+	31, // 47: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	32, // 48: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	27, // 49: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	31, // 50: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -4274,8 +4581,8 @@ func file_wire_group_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   28,
+			NumEnums:      5,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

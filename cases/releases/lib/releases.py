@@ -7,7 +7,7 @@ import launcher
 from harness import BIN, CHECKOUT, CONTROL, DIR, area, build, kestrel_of, need, say, sleep, source_of, spawn, until, verdict
 
 area(__file__, ends_at_once=True)
-COMMITS = {"0.3.0": "b846b12", "0.4.0": "1d107de", "0.5.0": "6d0dab86", "0.6.0": "92e3fd7f"}
+COMMITS = {"0.3.0": "b846b12", "0.4.0": "1d107de", "0.5.0": "6d0dab86", "0.6.0": "92e3fd7f", "0.7.0": "1cd84bd9"}
 
 
 class Fleet(launcher.Fleet):

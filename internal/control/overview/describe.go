@@ -32,6 +32,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	degrade(status, laggingWarnings(s.groups)...)
 	degrade(status, s.obstacles...)
 	explainStalls(status, s.groups)
+	explainDifferences(status, s.groups)
 	return status
 }
 

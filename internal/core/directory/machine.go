@@ -72,6 +72,15 @@ func (m *Machine) Query(query []byte) ([]byte, bool) {
 	return m.encoded, true
 }
 
+// Essence implements replica.Comparable. A release puts the fields that it does not know last, so the map is encoded afresh.
+func (*Machine) Essence(_ []byte, _ string, value []byte) []byte {
+	saved := &wire.Map{}
+	if saved.UnmarshalVT(value) != nil {
+		return value
+	}
+	return wire.Encode(saved)
+}
+
 // Save implements replica.Machine.
 func (m *Machine) Save() {
 	if m.unsaved {

@@ -26,6 +26,11 @@ func HeadStart(date time.Time) uint64 {
 // HighestFence implements replica.Fenced.
 func (s *State) HighestFence() uint64 { return s.saved.GetFence() }
 
+// RaiseFences implements replica.Fenced. It goes no further than a step, so that one replica's damaged counter cannot use up the cell's fences.
+func (s *State) RaiseFences(floor uint64) {
+	s.saved.Fence = max(s.saved.Fence, min(floor, s.saved.Fence+eraStep))
+}
+
 // SetEra implements replica.Fenced. The fences go a step above all that are known, and ahead of the date by a step
 // for each era. Say that a disk is imaged in era 1 and wrongly vouched for twice. Both vouches begin era 2 from the
 // same state, and only the date puts the second above the first. No leap spends a generation.

@@ -45,6 +45,10 @@ func (r *Replica) drainWithin(budget int) {
 	for r.takeReady(); len(a.batches) > 0 && r.goesOn(budget); r.takeReady() {
 		batch, resumed := a.batches[0], a.done > 0
 		for ; a.done < len(batch.Entries) && r.goesOn(budget); a.done++ {
+			if budget != math.MaxInt && r.savesAhead() {
+				a.spent = max(a.spent, budget)
+				return
+			}
 			r.apply(batch.Entries[a.done])
 			a.spent += len(batch.Entries[a.done].Data)
 			if gradual, ok := r.machine.(Gradual); ok {

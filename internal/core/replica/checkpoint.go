@@ -59,7 +59,7 @@ func (r *Replica) checkpointDue() bool {
 		threshold *= maxCheckpointsJoined
 	case r.hushed():
 		threshold *= maxCheckpointsPutOff
-	case t.freesLog, f.live > 0 && r.hasState() && f.savedLive-f.live > max(minCheckpointBytes, min(f.live/shrinkParts, f.Disk)):
+	case t.freesLog, t.wanted, f.live > 0 && r.hasState() && f.savedLive-f.live > max(minCheckpointBytes, min(f.live/shrinkParts, f.Disk)):
 		return true
 	}
 	// One checkpoint is written while the next one's log builds up.
@@ -115,10 +115,11 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	checkpoint := &wire.Checkpoint{
 		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(r.format), Origin: r.appliedOrigin,
 		HoldUs: Microseconds(r.embargo.until - r.now - limits.MostEmbargo), Digest: r.forks.digest, EraBegan: r.forks.eraBegan,
+		Compared: r.comparison.saved(),
 	}
 	keptAfter := min(r.logToKeep(), r.applied)
 	r.log.KeepAfter(keptAfter)
-	r.table.freesLog = false
+	r.table.freesLog, r.table.wanted = false, false
 	var past iter.Seq[ChangeBlock]
 	if chronicler, ok := r.machine.(Chronicler); ok {
 		past, r.table.pastSaved = chronicler.TakeChanges()

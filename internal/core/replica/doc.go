@@ -16,7 +16,7 @@
 // When too few replicas have proof to elect a leader, they hold a recovery election instead (see recovery.go).
 // Proof holds only until the site has run without it, here or on another machine (see package lineage).
 // Should committed entries be lost all the same, their terms and fences are not used again (see vouch.go),
-// and a replica that still has them stops (see forks.go).
+// and a replica that still has them stops (see forks.go). So does one whose state is found to differ (see comparison.go).
 //
 // # What is saved
 //

@@ -45,7 +45,7 @@ func (f *forks) note(index uint64) {
 	f.recent[index%recentDigests] = landmark{index: index, digest: f.digest}
 }
 
-// Forked reports whether the replica has applied entries that its group has not. It then does nothing more.
+// Forked reports whether the replica has applied entries that its group has not, or is odd and can be spared. It then does nothing more.
 // Its files may hold the only copy of acknowledged writes, and an empty replica must take its place.
 func (r *Replica) Forked() bool { return r.forks.found }
 

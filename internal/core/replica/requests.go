@@ -41,7 +41,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.onSnapshotRequest(c, request.Snapshot, true)
 	case !r.seated() || r.detector.Stalled() || r.detector.Behind() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
-	case !request.Stale && r.CutFromLeader():
+	case r.odd(), !request.Stale && r.CutFromLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))

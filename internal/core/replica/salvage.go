@@ -37,7 +37,11 @@ func (r *Replica) salvageView() View {
 			}
 			continue
 		}
-		if proposal := decodeProposal(entry); proposal.Term == entry.GetTerm() && proposal.Desired == nil {
+		switch proposal := decodeProposal(entry); {
+		case proposal.Term != entry.GetTerm() || proposal.Desired != nil:
+		case proposal.Comparison != nil:
+			raiseFences(machine, proposal.Comparison.FenceFloor)
+		default:
 			applyAs(machine, &format, proposal, entry.GetIndex(), false)
 		}
 	}

@@ -156,6 +156,7 @@ func (r *Replica) load() error {
 	r.format = max(Format(checkpoint.Format), BaseFormat)
 	r.arrivals = raftlog.Arrivals{}
 	r.forks.restart(checkpoint)
+	r.comparison.restart(checkpoint, r.now)
 	r.embargoCheckpoint()
 	r.setMembership(checkpoint.Membership)
 	if err := r.machine.Load(&r.table, r.scanner(view)); err != nil {

@@ -19,6 +19,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	status.AppliedTerm, status.WentBack = r.appliedTerm, r.evidence.WentBack()
 	status.LastTerm, status.LastIndex = r.log.Last()
 	status.Fence = r.highestFence()
+	status.Likeness, status.AlikeAtMs = r.likeness(), r.comparison.AlikeAtMs
 	sites := slices.Clone(m.VoterSites)
 	for _, learner := range m.Learners {
 		sites = appendNew(sites, m.Site(learner))

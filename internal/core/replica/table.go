@@ -30,6 +30,8 @@ type table struct {
 	paddedBytes int
 	// freesLog says that the disk keeps log which nobody awaits any more.
 	freesLog bool
+	// wanted asks for a checkpoint at the next calm moment.
+	wanted bool
 	// pastSaved, if set, runs once the checkpoint that is being written is saved.
 	pastSaved func()
 	// waiting runs after the next checkpoint.

@@ -17,6 +17,8 @@ type Fenced interface {
 	SetEra(era, knownFence uint64)
 	// HighestFence is at least every number that has been handed out.
 	HighestFence() uint64
+	// RaiseFences makes the numbers to come higher than one that an odd replica may have handed out.
+	RaiseFences(floor uint64)
 }
 
 // EraOf is the era that a term belongs to.

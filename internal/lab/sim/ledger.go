@@ -37,6 +37,9 @@ type ledger struct {
 	everMembers uint64
 	// offered holds the latest run of each site that a recovery election or a change of voters has named.
 	offered map[uint64]*wire.Run
+	// spoiled has the sites in whose states a script has planted a difference. agreements counts the comparisons that found a majority.
+	spoiled    map[*site]bool
+	agreements int
 	// sentAt holds when each empty entry and each change was first sent. A leader calls the new voters
 	// with an empty entry before it moves a vote, so that is when such a change begins.
 	sentAt                                map[position]time.Duration
@@ -164,9 +167,12 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	} else if len(entry.Data) == 0 && entry.GetTerm() == l.pages[l.last()].entry.GetTerm() {
 		l.calledAt = l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]
 	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Desired == nil {
-		if w.directories {
+		switch {
+		case proposal.Comparison != nil:
+			l.applyComparison(proposal.Comparison)
+		case w.directories:
 			l.applyEdit(entry.GetIndex(), proposal.Command)
-		} else {
+		default:
 			l.state.SetWallTime(proposal.AtMs)
 			l.state.SetEra(replica.EraOf(proposal.Term), proposal.KnownFence)
 			w.model.apply(l, entry.GetIndex(), proposal.Command)
@@ -229,7 +235,7 @@ func (l *ledger) checkCheckpoint(m *member, g *generation, own bool) {
 	for key, value := range g.values {
 		digest += digestOf(key, value)
 	}
-	if index := g.checkpoint.Index; index > l.last() || digest != l.pages[index].saved {
+	if index := g.checkpoint.Index; index > l.last() || digest != l.pages[index].saved && !l.spoiled[m.site] {
 		var differing []string
 		for _, key := range slices.Sorted(maps.Keys(g.values)) {
 			if !bytes.Equal(g.values[key], l.table.values[key]) {

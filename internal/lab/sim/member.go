@@ -57,7 +57,7 @@ func (s *site) startMember(number int) {
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
 		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, KeptLogBytes: w.keptLogBytes, Tombstone: s.tombstones[number],
-		Committed: m.committed, WallTime: s.wallTime, Exposures: s.exposures(), TTL: w.sessionTTL,
+		Committed: m.committed, WallTime: s.wallTime, Exposures: s.exposures(), TTL: w.sessionTTL, CompareEvery: w.compareEvery,
 		Drained: func(site string) bool { return w.byName[site].drained },
 	})
 	if err != nil {
@@ -161,6 +161,9 @@ func (m *member) step() {
 		m.impatience = 0
 	} else if m.impatience > maxImpatience {
 		s.w.fail(coreRests, "%v asks again and again to be run at once", m)
+	}
+	if s.w.compareEvery != 0 && m.reviewLikeness() {
+		return
 	}
 	if tombstone, dismissed := m.core.Dismissed(); dismissed {
 		s.tombstones[m.cell] = tombstone

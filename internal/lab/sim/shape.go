@@ -50,6 +50,8 @@ type shape struct {
 	maxDrift                                  int64
 	checkpointBytes, chunkBytes, keptLogBytes int
 	ttls                                      []time.Duration
+	// compareEvery, if set, has the groups compare their replicas' states.
+	compareEvery time.Duration
 	// steadySyncs makes every sync take the whole syncTime.
 	steadySyncs bool
 	// near puts the regions 10 to 50 ms apart. fleetTTL is the topology's setting.

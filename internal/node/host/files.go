@@ -19,8 +19,9 @@ const (
 	// are being deleted.
 	corruptSuffix = ".corrupt"
 	discardSuffix = ".discard"
-	// forkedSuffix names those of a replica that had applied other entries than its group.
+	// forkedSuffix names those of a replica that had applied other entries than its group, and oddSuffix those of one whose state differed.
 	forkedSuffix = ".forked"
+	oddSuffix    = ".odd"
 )
 
 func (h *Host) savedGroups() ([]group.ID, error) {
@@ -111,13 +112,16 @@ func (r *runner) keepFiles(suffix, why string) error {
 
 func keptPattern(id group.ID, suffix string) string { return id.String() + "-*" + suffix }
 
-func (r *runner) setAsideForked() error {
+func (r *runner) setAsideForked(odd bool) error {
 	// The lost changes have revisions that the group will use again, and share their files with other groups'.
 	r.host.history.archive.Clear()
+	if odd {
+		return r.keepFiles(oddSuffix, "this replica's state differed from that of most voters; it will catch up from its group instead")
+	}
 	return r.keepFiles(forkedSuffix, "the group has lost writes that this replica had applied; it will catch up from its group instead")
 }
 
-func (h *Host) keepsFork(id group.ID) bool {
-	kept, _ := fs.Glob(os.DirFS(h.DataDir), keptPattern(id, forkedSuffix)) // The pattern is well formed.
+func (h *Host) keeps(id group.ID, suffix string) bool {
+	kept, _ := fs.Glob(os.DirFS(h.DataDir), keptPattern(id, suffix)) // The pattern is well formed.
 	return len(kept) > 0
 }

@@ -32,10 +32,14 @@ func newMetrics(h *Host) *metrics {
 	sum("kestrel_replicas_leading", "Replicas that lead their group.", func(s *wire.ReplicaStatus) bool { return s.Leading })
 	sum("kestrel_replicas_catching_up", "Replicas that may not vote yet.", func(s *wire.ReplicaStatus) bool { return !s.Standing })
 	sum("kestrel_replicas_leaderless", "Replicas that hear no leader.", func(s *wire.ReplicaStatus) bool { return s.Leader == "" })
+	sum("kestrel_replicas_differing", "Replicas whose state differs from another voter's.", func(s *wire.ReplicaStatus) bool { return s.Likeness != wire.Likeness_ALIKE })
+	sum("kestrel_replicas_set_aside", "Replicas that have replaced one which differed from its group, and whose files are still kept.", func(s *wire.ReplicaStatus) bool { return s.WasOdd || s.Forked })
+	alike := prometheus.NewDesc("kestrel_replica_alike_timestamp_seconds", "When a replica's state was last the same as that of most voters, or zero before its first comparison.", []string{"group"}, nil)
 	applied := prometheus.NewDesc("kestrel_replica_applied_index", "The last log entry that a replica has applied.", []string{"group"}, nil)
 	h.Metrics.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		for _, status := range h.Replicas() {
 			out <- prometheus.MustNewConstMetric(applied, prometheus.GaugeValue, float64(status.Applied), group.ID(status.Group).String())
+			out <- prometheus.MustNewConstMetric(alike, prometheus.GaugeValue, float64(status.AlikeAtMs/1000), group.ID(status.Group).String())
 		}
 	}))
 	return &metrics{

@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/halt"
+	"example.com/kestrel/internal/wire"
 )
 
 // A log that has rested this long pays one more write, so that damage to its end cannot pass for a power cut.
@@ -52,7 +53,7 @@ func (r *runner) open() (*store.Store, error) {
 	r.noteMarkPlace(disk)
 	r.continuous = disk.Proven() || disk.Unused()
 	r.loadAlone()
-	r.keepsFork = h.keepsFork(r.id)
+	r.keepsFork, r.keepsOdd = h.keeps(r.id, forkedSuffix), h.keeps(r.id, oddSuffix)
 	r.probation = r.newProbation()
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
@@ -64,7 +65,7 @@ func (r *runner) open() (*store.Store, error) {
 		Allow:    r.tenant.allow, InflightBytes: h.resources.window(),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)), Exposures: r.exposures, Drained: h.Drained, FleetFormat: h.Format,
 		MachineID: machineID(), LeastWriteBytes: wal.LeastAppendBytes, PaddedBytes: disk.PaddedBytes, DurableMark: h.DurableMarkDir != "",
-		ReadPanicked: r.reportPanics(),
+		ReadPanicked: r.reportPanics(), CompareEvery: replica.UsualCompareEvery,
 	}
 	if r.id.IsCell() {
 		r.core, err = cell.New(config, h.now())
@@ -100,7 +101,8 @@ func (r *runner) committed() (term, index uint64) {
 // close leaves the replica's files, sets them aside or deletes them.
 func (r *runner) close(disk *store.Store) error {
 	if r.core.Forked() {
-		return errors.Join(disk.Close(), r.setAsideForked())
+		odd := r.core.Status().Likeness == wire.Likeness_ODD
+		return errors.Join(disk.Close(), r.setAsideForked(odd))
 	}
 	unconfirmed := r.stamp.Unconfirmed
 	if r.discard && !unconfirmed {
