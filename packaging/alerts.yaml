@@ -31,6 +31,12 @@ groups:
         annotations:
           summary: "{{ $labels.group }} lacks a voter: its parent is down, or no site can take the seat."
 
+      - alert: KestrelReplicasDiffer
+        expr: kestrel_replicas_differing + kestrel_replicas_set_aside > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} differs from its group, or was set aside for that. Run kestrel status."
+
       - alert: KestrelRecordsWithoutHeir
         expr: max by (group) (kestrel_cell_orphans) > 0
         for: 30s

@@ -77,6 +77,10 @@ func TestLinksInTheInstalledCopy(t *testing.T) {
 	require.NoError(t, err, "%s", out)
 	require.FileExists(t, dir+"/docs/deployment.md")
 	require.Empty(t, deadLinks(t, os.DirFS(dir)))
+	for _, library := range []string{"python/pyproject.toml", "python/kestrel/sidecar", "java/pom.xml", "java/src/main/java/com/example/kestrel/Client.java"} {
+		_, err := os.Stat(path.Join(dir, library))
+		require.NoError(t, err, "the examples need it")
+	}
 }
 
 func TestDeadLinksAreFound(t *testing.T) {

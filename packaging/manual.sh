@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
 # Copies the manual into a directory, with all that it links to, at the same relative paths.
+# The Python and Java libraries go with the examples that need them.
 set -euo pipefail
 mkdir -p "$1"
 target=$(cd "$1" && pwd)
 cd "$(dirname "$0")/.."
 
-tar -cf - ./*.md docs journal examples proto/kestrel packaging/{alerts.yaml,dashboard.json,kubernetes} \
+tar --exclude __pycache__ --exclude target -cf - ./*.md docs journal examples proto/kestrel python/{kestrel,pyproject.toml} java/{pom.xml,checkstyle.xml,mvn-debian.sh,src} \
+	packaging/{alerts.yaml,dashboard.json,kubernetes} \
 	audit/README.md bench/etcd/README.md cases/README.md internal/lab/README.md internal/lab/sim/README.md models/README.md |
 	tar -xf - -C "$target"
 # The deployment guide starts from these.

@@ -3570,6 +3570,8 @@ type StatsQuery struct {
 	OwedRegions []string `protobuf:"bytes,8,rep,name=owed_regions,json=owedRegions,proto3" json:"owed_regions,omitempty"`
 	// Asks for Stats.holdings, told apart likewise.
 	Holdings bool `protobuf:"varint,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	// Continues that list from a Stats.holdings_next.
+	HoldingsFrom string `protobuf:"bytes,330,opt,name=holdings_from,json=holdingsFrom,proto3" json:"holdings_from,omitempty"`
 	// Asks for Stats.drains.
 	Drains bool `protobuf:"varint,6,opt,name=drains,proto3" json:"drains,omitempty"`
 	// Asks for Stats.counted. Only the controller and site of each are read.
@@ -3650,6 +3652,13 @@ func (x *StatsQuery) GetHoldings() bool {
 		return x.Holdings
 	}
 	return false
+}
+
+func (x *StatsQuery) GetHoldingsFrom() string {
+	if x != nil {
+		return x.HoldingsFrom
+	}
+	return ""
 }
 
 func (x *StatsQuery) GetDrains() bool {
@@ -4296,9 +4305,12 @@ type Stats struct {
 	Episodes []*Episode `protobuf:"bytes,10,rep,name=episodes,proto3" json:"episodes,omitempty"`
 	// The controllers, as name@site, to which records are to fail back.
 	Owed []string `protobuf:"bytes,21,rep,name=owed,proto3" json:"owed,omitempty"`
-	// Complete unless the cell has too many records to look at them all.
+	// One page of them. It is complete if it has all, from the first. Otherwise the next begins at holdings_next, if there is one.
 	Holdings         []*Stats_Holdings `protobuf:"bytes,22,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	HoldingsComplete bool              `protobuf:"varint,23,opt,name=holdings_complete,json=holdingsComplete,proto3" json:"holdings_complete,omitempty"`
+	HoldingsNext     string            `protobuf:"bytes,330,opt,name=holdings_next,json=holdingsNext,proto3" json:"holdings_next,omitempty"`
+	// The query's. Release 0.7.0 leaves it empty, and gives the first page again.
+	HoldingsFrom string `protobuf:"bytes,331,opt,name=holdings_from,json=holdingsFrom,proto3" json:"holdings_from,omitempty"`
 	// Those that cover any record here, and the version of the cell's list.
 	Quotas        []*QuotaUse `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	QuotasVersion uint64      `protobuf:"varint,141,opt,name=quotas_version,json=quotasVersion,proto3" json:"quotas_version,omitempty"`
@@ -4456,6 +4468,20 @@ func (x *Stats) GetHoldingsComplete() bool {
 		return x.HoldingsComplete
 	}
 	return false
+}
+
+func (x *Stats) GetHoldingsNext() string {
+	if x != nil {
+		return x.HoldingsNext
+	}
+	return ""
+}
+
+func (x *Stats) GetHoldingsFrom() string {
+	if x != nil {
+		return x.HoldingsFrom
+	}
+	return ""
 }
 
 func (x *Stats) GetQuotas() []*QuotaUse {
@@ -7269,7 +7295,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06answer\x18\x03 \x01(\v2\x14.kestrel.wire.AnswerR\x06answer\"6\n" +
 	"\x04Stay\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x99\x02\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xbf\x02\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
@@ -7277,7 +7303,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06survey\x18\x03 \x01(\bR\x06survey\x12\x1a\n" +
 	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12!\n" +
 	"\fowed_regions\x18\b \x03(\tR\vowedRegions\x12\x1a\n" +
-	"\bholdings\x18\x05 \x01(\bR\bholdings\x12\x16\n" +
+	"\bholdings\x18\x05 \x01(\bR\bholdings\x12$\n" +
+	"\rholdings_from\x18\xca\x02 \x01(\tR\fholdingsFrom\x12\x16\n" +
 	"\x06drains\x18\x06 \x01(\bR\x06drains\x12)\n" +
 	"\x05count\x18\a \x03(\v2\x13.kestrel.wire.DrainR\x05count\x12\x17\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
@@ -7341,7 +7368,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05OWNER\x10\x02\"?\n" +
 	"\vRelabelling\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
-	"\avisible\x18\x02 \x01(\bR\avisible\"\xe8\x0e\n" +
+	"\avisible\x18\x02 \x01(\bR\avisible\"\xb4\x0f\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12\x1f\n" +
 	"\vduty_orders\x18, \x01(\x04R\n" +
@@ -7361,7 +7388,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x03(\v2\x15.kestrel.wire.EpisodeR\bepisodes\x12\x12\n" +
 	"\x04owed\x18\x15 \x03(\tR\x04owed\x128\n" +
 	"\bholdings\x18\x16 \x03(\v2\x1c.kestrel.wire.Stats.HoldingsR\bholdings\x12+\n" +
-	"\x11holdings_complete\x18\x17 \x01(\bR\x10holdingsComplete\x12/\n" +
+	"\x11holdings_complete\x18\x17 \x01(\bR\x10holdingsComplete\x12$\n" +
+	"\rholdings_next\x18\xca\x02 \x01(\tR\fholdingsNext\x12$\n" +
+	"\rholdings_from\x18\xcb\x02 \x01(\tR\fholdingsFrom\x12/\n" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x16.kestrel.wire.QuotaUseR\x06quotas\x12&\n" +
 	"\x0equotas_version\x18\x8d\x01 \x01(\x04R\rquotasVersion\x12\x1b\n" +
 	"\bretiring\x18\x96\x01 \x03(\tR\bretiring\x12\"\n" +

@@ -184,6 +184,9 @@ func (p *prospects) judge(region *kestrelv1.RegionStatus, stops func(cell string
 	case len(lacking) > 0:
 		region.Heirs = kestrelv1.RegionStatus_LACKING
 		region.HeirsDetail = fmt.Sprintf("%d of %s would find no heir, because outside it %s", region.WithoutHeir, Count(pooled, "record"), lacking.largestFirst()[0].cause())
+		if unlisted {
+			region.HeirsDetail = "at least " + region.HeirsDetail
+		}
 	case slices.ContainsFunc(p.cells, func(c cellProspects) bool { return c.Stats == nil }):
 		region.HeirsDetail = "unknown, since some cells did not answer"
 	case unlisted:

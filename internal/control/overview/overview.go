@@ -27,6 +27,8 @@ const (
 	firstLook  = 2500 * time.Millisecond
 	secondLook = 1200 * time.Millisecond
 	maxLooks   = 2
+	// No further page of a large cell's holdings is asked for after this long.
+	holdingsTime = 4 * time.Second
 )
 
 // Observer looks at the fleet when asked, and does nothing in between. It is safe for concurrent use.
@@ -105,27 +107,47 @@ func (o *Observer) look(sites []string) *survey {
 
 // askHoldings has the cells list their lots, now that it is known which prefixes tell them apart.
 func (o *Observer) askHoldings(groups []surveyed) {
-	query := &wire.StatsQuery{Holdings: true}
+	var prefixes []string
 	for _, g := range groups {
 		for _, attached := range g.stats.GetControllers() {
 			if attached.TotalCapacity+attached.Room > 0 {
-				query.Prefixes = append(query.Prefixes, attached.Controller.GetPrefixes()...)
+				prefixes = append(prefixes, attached.Controller.GetPrefixes()...)
 			}
 		}
 	}
-	query.Prefixes = slices.Compact(slices.Sorted(slices.Values(query.Prefixes)))
-	ctx, cancel := context.WithTimeout(context.Background(), secondLook)
-	defer cancel()
+	prefixes = slices.Compact(slices.Sorted(slices.Values(prefixes)))
 	var all sync.WaitGroup
 	for _, g := range groups {
 		if g.stats.GetRecords() > 0 {
 			all.Go(func() {
-				listed, _ := o.Caller.Census(ctx, g.ID, g.Status.Leader, query)
-				g.stats.Holdings, g.stats.HoldingsComplete = listed.GetHoldings(), listed.GetHoldingsComplete()
+				readHoldings(g.stats, func(from string) *wire.Stats {
+					ctx, cancel := context.WithTimeout(context.Background(), secondLook)
+					defer cancel()
+					page, _ := o.Caller.Census(ctx, g.ID, g.Status.Leader, &wire.StatsQuery{Holdings: true, HoldingsFrom: from, Prefixes: prefixes})
+					return page
+				})
 			})
 		}
 	}
 	all.Wait()
+}
+
+// readHoldings gathers a cell's pages of holdings into its statistics. A page that does not come is nil, and leaves them incomplete.
+func readHoldings(stats *wire.Stats, ask func(from string) *wire.Stats) {
+	began := time.Now()
+	for from := ""; time.Since(began) < holdingsTime; {
+		page := ask(from)
+		if page == nil || page.HoldingsFrom != from {
+			return
+		}
+		stats.Holdings = append(stats.Holdings, page.Holdings...)
+		if page.HoldingsNext == "" {
+			// A first page of release 0.7.0 names no next one, even if it is incomplete.
+			stats.HoldingsComplete = page.HoldingsComplete || from != ""
+			return
+		}
+		from = page.HoldingsNext
+	}
 }
 
 func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, sampled []string, timeout time.Duration) []surveyed {

@@ -157,3 +157,23 @@ func TestAPathThatFailsForOneProtocolIsNamed(t *testing.T) {
 		require.Contains(t, strings.Join(status.Warnings, " "), says+" between r0-s0 and r1-s3")
 	}
 }
+
+func TestALargeCellsHoldingsAreReadToTheEndOrMarkedIncomplete(t *testing.T) {
+	one := []*wire.Stats_Holdings{{Site: "r0-s0"}}
+	first, last := &wire.Stats{Holdings: one, HoldingsNext: "m"}, &wire.Stats{Holdings: one, HoldingsFrom: "m"}
+	released := &wire.Stats{Holdings: one}
+	for name, c := range map[string]struct {
+		pages map[string]*wire.Stats
+		read  int
+	}{
+		"all":                 {map[string]*wire.Stats{"": first, "m": last}, 2},
+		"a page is lost":      {map[string]*wire.Stats{"": first}, 1},
+		"0.7.0 answers first": {map[string]*wire.Stats{"": released}, 1},
+		"0.7.0 answers next":  {map[string]*wire.Stats{"": first, "m": released}, 1},
+	} {
+		stats := &wire.Stats{}
+		readHoldings(stats, func(from string) *wire.Stats { return c.pages[from] })
+		require.Len(t, stats.Holdings, c.read, name)
+		require.Equal(t, c.read == 2, stats.HoldingsComplete, name)
+	}
+}

@@ -7,7 +7,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A list of holdings looks at no more records than this, which is many times what a cell should have.
+// A page of holdings looks at no more records than this.
 const maxListed = 1 << 18
 
 // census adds to a cell's statistics what only operators and surveyors ask for.
@@ -39,7 +39,7 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 		stats.Owed = s.owedIn(query.OwedRegions)
 	}
 	if query.GetHoldings() {
-		s.listHoldings(query.Prefixes, stats)
+		s.listHoldings(query.Prefixes, query.HoldingsFrom, maxListed, stats)
 	}
 	if !query.GetControllers() {
 		return stats
@@ -53,11 +53,15 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	return stats
 }
 
-// listHoldings adds every held or orphaned lot to a cell's statistics.
-func (s *State) listHoldings(prefixes []string, stats *wire.Stats) {
+// listHoldings adds to a cell's statistics the held and orphaned lots that begin among so many records, from a key on.
+func (s *State) listHoldings(prefixes []string, from string, most int, stats *wire.Stats) {
 	type holder struct{ site, pool string }
 	cuts, tallies, seen := s.stretchesOf(prefixes), map[holder]*tally{}, map[lotName]bool{}
 	add := func(site string, lot []*record) {
+		if lot[0].key < from {
+			// An earlier page has it.
+			return
+		}
 		name := holder{site, lot[0].pool}
 		if tallies[name] == nil {
 			tallies[name] = newTally(cuts)
@@ -73,7 +77,11 @@ func (s *State) listHoldings(prefixes []string, stats *wire.Stats) {
 		return firsts[region]
 	}
 	looked, single := 0, make([]*record, 1)
-	s.ordered.Ascend(func(r *record) bool {
+	s.ordered.AscendGreaterOrEqual(&record{key: from}, func(r *record) bool {
+		if looked == most {
+			stats.HoldingsNext = r.key
+			return false
+		}
 		site := ""
 		if r.held() {
 			site = named(r.owner.Controller.Site)
@@ -92,11 +100,11 @@ func (s *State) listHoldings(prefixes []string, stats *wire.Stats) {
 			add(site, s.leavingLot(r))
 		}
 		looked++
-		return looked < maxListed
+		return true
 	})
 	for _, holdings := range stats.Holdings {
 		holdings.Lots = tallies[holder{holdings.Site, holdings.Pool}].lots
 	}
-	stats.HoldingsComplete = looked == s.records.len()
+	stats.HoldingsFrom, stats.HoldingsComplete = from, looked == s.records.len()
 	s.effort += looked * scannedEffort
 }

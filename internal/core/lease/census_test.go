@@ -44,3 +44,27 @@ func TestHoldingsAreSummedByRegion(t *testing.T) {
 	}
 	require.Equal(t, map[string]uint32{"a1": 3, "b1": 1}, held)
 }
+
+func TestPagesOfHoldingsCountEachLotOnce(t *testing.T) {
+	c := newCell(t)
+	for i := range 20 {
+		taking := acquire(1, fmt.Sprintf("h/%02d", i))
+		taking.GetAcquire().Bundle = []string{"", "odd", "", "other"}[i%4]
+		c.ok(taking)
+	}
+	for most := 1; most <= 21; most++ {
+		bySize := map[uint32]uint32{}
+		for page, first := (&wire.Stats{}), true; first || page.HoldingsNext != ""; first = false {
+			from := page.HoldingsNext
+			page = &wire.Stats{}
+			c.listHoldings(nil, from, most, page)
+			require.Equal(t, most >= 20, page.HoldingsComplete)
+			for _, holdings := range page.Holdings {
+				for _, lots := range holdings.Lots {
+					bySize[lots.Size] += lots.Count
+				}
+			}
+		}
+		require.Equal(t, map[uint32]uint32{1: 10, 5: 2}, bySize, "pages of %d", most)
+	}
+}
