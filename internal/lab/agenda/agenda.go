@@ -48,3 +48,11 @@ func (a *Agenda[Event]) Next() (time.Duration, Event) {
 		a.heap[i], a.heap[child], i = a.heap[child], a.heap[i], child
 	}
 }
+
+// First returns the time of the first event, if there is one.
+func (a *Agenda[Event]) First() (at time.Duration, exists bool) {
+	if len(a.heap) == 0 {
+		return 0, false
+	}
+	return a.heap[0].at, true
+}

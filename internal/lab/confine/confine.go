@@ -87,11 +87,16 @@ func (g *Group) create() (err error) {
 
 func (g *Group) unified() bool { return g.cpu == g.memory }
 
+// Period is how often a group with that share of a core is given its time.
+func Period(cores float64) time.Duration {
+	return max(shortestPeriod, time.Duration(math.Ceil(float64(smallestQuota.Microseconds())/cores))*time.Microsecond)
+}
+
 // SetCPU changes the group's share of a core, also while its processes run.
 func (g *Group) SetCPU(cores float64) error {
 	period, quota := shortestPeriod.Microseconds(), "-1"
 	if cores > 0 {
-		period = max(period, int64(math.Ceil(float64(smallestQuota.Microseconds())/cores)))
+		period = Period(cores).Microseconds()
 		quota = fmt.Sprint(math.Round(float64(period) * cores))
 	} else if g.unified() {
 		quota = "max"

@@ -30,7 +30,7 @@ func (d *Drill) operate(call func(context.Context, *client.Client) error) error 
 	options := []client.Option{client.WithTLS(d.cluster.TLS)}
 	if !d.Loopback {
 		options = append(options, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			return d.network.DialContext(ctx, "tcp", addr)
+			return d.stage.dial(ctx, d, addr)
 		}))
 	}
 	operator, err := client.Dial([]string{d.fleet[len(d.fleet)-1].Addr}, options...)

@@ -39,28 +39,39 @@ func TestDrills(t *testing.T) {
 		}
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			o := scenario.Defaults()
-			o.Binary, o.Progress, o.Calm = launchtest.Binary(t), t.Logf, time.Second
-			if o.Workload.Reads, o.Workload.Deletes = 50, 5; !scenario.NeedsItsLoad {
-				o.Workload.Records, o.Workload.Writes = 600, 150
-			}
-			if scenario.HasTargets {
-				o.FaultFor = 3 * time.Second
-			}
-			o.Workload.Creates = max(o.Workload.Creates, 5)
+			o := testOptions(t, scenario)
+			o.Binary = launchtest.Binary(t)
 			result, err := runInTurn(t, scenario, o)
 			if errors.Is(err, ErrNeedsNetwork) || errors.Is(err, ErrNeedsClocks) || errors.Is(err, testdisk.ErrUnavailable) || errors.Is(err, confine.ErrUnavailable) {
 				t.Skip(err)
 			}
 			require.NoError(t, err)
-			var text, page strings.Builder
-			require.NoError(t, errors.Join(result.Print(&text), result.WriteReport(&page)))
-			require.True(t, result.Passed, "\n%s", &text)
-			require.Positive(t, result.OldFences["fenced"])
-			require.Contains(t, page.String(), "<polyline")
-			t.Logf("\n%s", &text)
+			requirePassed(t, result)
 		})
 	}
+}
+
+// testOptions and requirePassed serve a drill and its twin on virtual time alike.
+func testOptions(t *testing.T, scenario Scenario) Options {
+	o := scenario.Defaults()
+	o.Progress, o.Calm = t.Logf, time.Second
+	if o.Workload.Reads, o.Workload.Deletes = 50, 5; !scenario.NeedsItsLoad {
+		o.Workload.Records, o.Workload.Writes = 600, 150
+	}
+	if scenario.HasTargets {
+		o.FaultFor = 3 * time.Second
+	}
+	o.Workload.Creates = max(o.Workload.Creates, 5)
+	return o
+}
+
+func requirePassed(t *testing.T, result *Result) {
+	var text, page strings.Builder
+	require.NoError(t, errors.Join(result.Print(&text), result.WriteReport(&page)))
+	require.True(t, result.Passed, "\n%s", &text)
+	require.Positive(t, result.OldFences["fenced"])
+	require.Contains(t, page.String(), "<polyline")
+	t.Logf("\n%s", &text)
 }
 
 func TestAFleetWithManyControllersFailsOverAndBack(t *testing.T) {

@@ -3,8 +3,6 @@ package drill
 import (
 	"errors"
 	"fmt"
-
-	"example.com/kestrel/internal/lab/confine"
 )
 
 // confineNodes gives each node a group with the limits of the options, which a scenario may change.
@@ -12,9 +10,9 @@ func (d *Drill) confineNodes() error {
 	if d.groups != nil {
 		return nil
 	}
-	d.groups = map[string]*confine.Group{}
-	for _, site := range d.fleet {
-		group, err := confine.New(d.SiteLimits)
+	d.groups = map[string]group{}
+	for _, site := range d.cluster.Sites {
+		group, err := d.stage.confine(site, d.SiteLimits)
 		if err != nil {
 			return err
 		}

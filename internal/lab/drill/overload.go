@@ -47,7 +47,7 @@ func (d *Drill) startGreedy(at, home int32, workload load.Workload) *worker {
 	d.Progress("a greedy program at %s acquires %d records of %d bytes in the home %s", site.Name, workload.Records, workload.ValueBytes, site.Home)
 	w, err := d.startWorker(d.cluster.Sites[at].RegionIndex, site.Controller, load.Config{Workload: workload, Fleet: []load.Site{site}, Sites: []int32{0}})
 	if d.must(err); err == nil {
-		setNiceness(w.cmd.Process.Pid, 0)
+		setNiceness(w.process.PID(), 0)
 		d.expect(d.step(load.SetUp, []*worker{w}))
 		d.expect(d.step(load.StartTraffic, []*worker{w}))
 	}

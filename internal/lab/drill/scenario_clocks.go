@@ -32,10 +32,10 @@ var clockScenarios = []Scenario{{
 	},
 }}
 
-// separateClocks makes startIn offset each process's monotonic and boot clocks.
+// separateClocks makes the stage offset each process's monotonic and boot clocks.
 func (d *Drill) separateClocks() error {
 	d.clocksApart = true
-	return tryClocks()
+	return d.stage.tryClocks()
 }
 
 // tryClocks fails unless offsetClocks works here.
@@ -49,11 +49,15 @@ func tryClocks() error {
 	return nil
 }
 
+const monotonicStride, bootStride, offsetSpan = 23, 37, 61
+
+func offsetSeconds(n, stride int64) int64 { return n * stride % offsetSpan }
+
 // offsetClocks makes a command the nth to run on clocks of its own. The offsets rise and fall by
 // seconds from one to the next, and lie within a minute.
 func offsetClocks(cmd *exec.Cmd, n int64) {
-	seconds := func(stride int64) string { return strconv.FormatInt(n*stride%61, 10) }
-	cmd.Args = append([]string{"unshare", "--time", "--monotonic", seconds(23), "--boottime", seconds(37), cmd.Path}, cmd.Args[1:]...)
+	seconds := func(stride int64) string { return strconv.FormatInt(offsetSeconds(n, stride), 10) }
+	cmd.Args = append([]string{"unshare", "--time", "--monotonic", seconds(monotonicStride), "--boottime", seconds(bootStride), cmd.Path}, cmd.Args[1:]...)
 	var err error
 	if cmd.Path, err = exec.LookPath("unshare"); err != nil {
 		cmd.Err = fmt.Errorf("%w: %w", ErrNeedsClocks, err)

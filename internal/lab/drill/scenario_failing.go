@@ -13,7 +13,6 @@ import (
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/launch"
-	"example.com/kestrel/internal/lab/testdisk"
 )
 
 const (
@@ -33,7 +32,7 @@ var failingDiskScenarios = []Scenario{
 		Demand:  func(s *check.Summary) error { return errors.Join(someFailover(s), noWriteFails(s)) },
 		Play: func(d *Drill) {
 			stall := d.begin(check.Fault{Name: "the disks of r0 stall"})
-			d.eachDisk((*testdisk.Disk).Stall)
+			d.eachDisk(disk.Stall)
 			d.sleep(longPause)
 			victim := lastSite(d.layout)
 			fault := d.begin(check.Fault{Name: "a controller freezes", Silenced: victim})
@@ -42,7 +41,7 @@ var failingDiskScenarios = []Scenario{
 			d.resumeControllers(victim)
 			fault.end()
 			stall.last(pastDeadline)
-			d.eachDisk((*testdisk.Disk).Resume)
+			d.eachDisk(disk.Resume)
 			stall.end()
 			d.relyOnFirstRegion()
 		},
@@ -55,9 +54,9 @@ var failingDiskScenarios = []Scenario{
 		Demand:  someFailover,
 		Play: func(d *Drill) {
 			fault := d.begin(check.Fault{Name: "the disks of r0 are full"})
-			d.eachDisk((*testdisk.Disk).Fill)
+			d.eachDisk(disk.Fill)
 			d.supervise(longPause)
-			d.eachDisk((*testdisk.Disk).Free)
+			d.eachDisk(disk.Free)
 			d.supervise(shortFault)
 			d.expectInLogs(d.firstLeader(), "no space left")
 			fault.end()
@@ -95,7 +94,7 @@ func (d *Drill) mountDisks() error { return d.giveDisks(d.region(0), ownDiskByte
 
 func (d *Drill) giveDisks(set sites, bytes int64) error {
 	for _, node := range d.nodes(set) {
-		disk, err := testdisk.Mount(node.DataDir, bytes)
+		disk, err := d.stage.mount(node, bytes)
 		if err != nil {
 			return err
 		}
@@ -107,7 +106,7 @@ func (d *Drill) giveDisks(set sites, bytes int64) error {
 	return nil
 }
 
-func (d *Drill) eachDisk(do func(*testdisk.Disk) error) {
+func (d *Drill) eachDisk(do func(disk) error) {
 	for _, disk := range d.disks {
 		d.must(do(disk))
 	}

@@ -56,22 +56,27 @@ func withEveryRole(o *Options) {
 	o.Workload.Writes, o.Workload.Hosts, o.Workload.Queries = 500, 300, 15
 }
 
-func answerLate(d *Drill) {
-	calm := d.messageRate()
+// delayAnswers adds to every round trip between regions.
+func (d *Drill) delayAnswers(by time.Duration) {
 	late := d.roundTrips()
 	for from, row := range late {
 		for to := range row {
 			if from != to {
-				row[to] += lateBy
+				row[to] += by
 			}
 		}
 	}
-	fault := d.begin(check.Fault{Name: "every answer is late"})
 	d.must(d.network.SetRoundTrips(late))
+}
+
+func answerLate(d *Drill) {
+	calm := d.messageRate()
+	fault := d.begin(check.Fault{Name: "every answer is late"})
+	d.delayAnswers(lateBy)
 	from := history.Now()
 	rate := d.messageRate()
 	d.spells = append(d.spells, spell{name: fault.fault().Name, from: from, to: history.Now(), messages: rate / calm})
-	d.must(d.network.SetRoundTrips(d.roundTrips()))
+	d.delayAnswers(0)
 	fault.end()
 }
 

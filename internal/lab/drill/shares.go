@@ -15,6 +15,9 @@ const memberNiceness = -20
 
 // setNiceness does what it can: raising a priority needs a privilege, and Linux keeps one for each thread.
 func setNiceness(pid, niceness int) {
+	if pid == 0 {
+		return // A virtual process has no number, and zero would mean the caller.
+	}
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, pid, niceness)
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	for _, thread := range threads {

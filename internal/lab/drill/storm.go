@@ -5,8 +5,6 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
-
-	"example.com/kestrel/internal/lab/load"
 )
 
 const (
@@ -16,18 +14,10 @@ const (
 	stormSignal = syscall.SIGUSR1
 )
 
-func stormOnSignal(l *load.Load) (stop func()) {
+func catchStorms() <-chan os.Signal {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, stormSignal)
-	go func() {
-		for range signals {
-			l.Storm()
-		}
-	}()
-	return func() {
-		signal.Stop(signals)
-		close(signals)
-	}
+	return signals
 }
 
 // startStorm follows a fault that silences controllers with the workload's storm.

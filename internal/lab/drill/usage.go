@@ -81,10 +81,10 @@ func (d *Drill) sample(since sample) (s sample, err error) {
 	}
 	var pids []int
 	for _, w := range d.workers {
-		pids = append(pids, w.cmd.Process.Pid)
+		pids = append(pids, w.process.PID())
 	}
 	for _, searcher := range d.searchers {
-		pids = append(pids, searcher.cmd.Process.Pid)
+		pids = append(pids, searcher.process.PID())
 	}
 	s.loadSeconds = meter.ProcessorTime(pids) - since.loadSeconds
 	var nodesErr error

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/process/threads"
@@ -39,8 +40,8 @@ func clientOptions(identity string) ([]client.Option, error) {
 	return []client.Option{client.WithTLS(config)}, err
 }
 
-// run calls drive with the assigned load.
-func (a Assignment) run(drive func(*load.Load) error) error {
+// run calls drive with the assigned load, which begins a storm at each of the signals.
+func (a Assignment) run(storms <-chan os.Signal, drive func(*load.Load) error) error {
 	options, err := clientOptions(a.Identity)
 	if err != nil {
 		return err
@@ -55,26 +56,34 @@ func (a Assignment) run(drive func(*load.Load) error) error {
 		return err
 	}
 	defer controllers.Close()
-	defer stormOnSignal(controllers)()
+	go func() {
+		for range storms {
+			controllers.Storm()
+		}
+	}()
 	return drive(controllers)
 }
 
 // Work is the body of a drill's load process: it reads its assignment and then steps.
 func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	go threads.Govern(ctx)
+	return work(ctx, in, out, catchStorms())
+}
+
+func work(ctx context.Context, in io.Reader, out io.Writer, storms <-chan os.Signal) error {
 	steps := json.NewDecoder(in)
 	var assignment Assignment
 	if err := steps.Decode(&assignment); err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
-	return assignment.run(func(l *load.Load) error { return l.Follow(ctx, steps, json.NewEncoder(out)) })
+	return assignment.run(storms, func(l *load.Load) error { return l.Follow(ctx, steps, json.NewEncoder(out)) })
 }
 
 // worker is the drill's side of a load process. A machine's death freezes it: to the cluster that is
 // the same, and the controllers come back to try their fences.
 type worker struct {
 	Assignment
-	cmd     *exec.Cmd
+	process launch.Process
 	steps   *json.Encoder
 	results chan error
 	latest  atomic.Pointer[load.Status]
@@ -107,7 +116,6 @@ func (d *Drill) startWorker(region int, name string, config load.Config) (*worke
 	path := filepath.Join(d.Dir, name)
 	w := &worker{
 		Assignment: Assignment{Config: config, History: path + ".history"},
-		cmd:        exec.Command(d.Binary, "drill", "worker"),
 		results:    make(chan error, 1), exited: make(chan struct{}),
 	}
 	if d.ClientTLS {
@@ -119,22 +127,20 @@ func (d *Drill) startWorker(region int, name string, config load.Config) (*worke
 		return nil, err
 	}
 	defer log.Close()
-	w.cmd.Stderr = log
-	w.cmd.Env = append([]string{"GOMAXPROCS=4", "GOGC=300"}, os.Environ()...)
-	w.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	in, inErr := w.cmd.StdinPipe()
-	out, outErr := w.cmd.StdoutPipe()
-	if err := errors.Join(inErr, outErr); err != nil {
+	cmd := exec.Command(d.Binary, "drill", "worker")
+	cmd.Stderr = log
+	cmd.Env = append([]string{"GOMAXPROCS=4", "GOGC=300"}, os.Environ()...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	process, in, out, err := d.stage.startLoad(d, region, cmd)
+	if err != nil {
 		return nil, err
 	}
-	if err := d.startIn(region, w.cmd); err != nil {
-		return nil, err
-	}
-	setNiceness(w.cmd.Process.Pid, workerNiceness)
+	w.process = process
+	setNiceness(process.PID(), workerNiceness)
 	d.processes, w.steps = append(d.processes, w), json.NewEncoder(in)
 	go func() {
 		w.listen(json.NewDecoder(out))
-		if err := w.cmd.Wait(); !w.crashes.Load() {
+		if err := process.Wait(); !w.crashes.Load() {
 			d.abort(errors.Join(fmt.Errorf("a load process ended; see %s", log.Name()), err))
 		}
 		close(w.exited)
@@ -158,7 +164,7 @@ func (w *worker) listen(updates *json.Decoder) {
 	}
 }
 
-func (w *worker) signal(signal syscall.Signal) { _ = w.cmd.Process.Signal(signal) }
+func (w *worker) signal(signal syscall.Signal) { _ = w.process.Signal(signal) }
 
 // workersOf finds the load processes that run any of the controllers.
 func (d *Drill) workersOf(controllers sites) []*worker {

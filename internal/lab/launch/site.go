@@ -34,8 +34,24 @@ type Site struct {
 	unused bool
 }
 
+// Process is a program that has been started.
+type Process interface {
+	Signal(os.Signal) error
+	Wait() error
+	PID() int
+}
+
+// Command is the Process of the operating system.
+type Command struct{ *exec.Cmd }
+
+// Signal fails for a process that has ended.
+func (c Command) Signal(signal os.Signal) error { return c.Process.Signal(signal) }
+
+// PID is the process's number.
+func (c Command) PID() int { return c.Process.Pid }
+
 type process struct {
-	*os.Process
+	Process
 	exited chan struct{}
 }
 
@@ -63,7 +79,7 @@ func (s *Site) Running() bool { return s.process().running() }
 // PID is the node's latest process, or zero if it was never started.
 func (s *Site) PID() int {
 	if p := s.process(); p != nil {
-		return p.Pid
+		return p.PID()
 	}
 	return 0
 }
@@ -88,17 +104,20 @@ func (s *Site) Start() error {
 	// In a group of its own, a node does not see the terminal's Ctrl-C before its launcher does.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	s.cluster.tether.Attach(cmd)
-	if start := s.cluster.spec.Start; start != nil {
-		err = start(s, cmd)
-	} else {
+	started := &process{Command{cmd}, make(chan struct{})}
+	switch spec := s.cluster.spec; {
+	case spec.Spawn != nil:
+		started.Process, err = spec.Spawn(s, cmd)
+	case spec.Start != nil:
+		err = spec.Start(s, cmd)
+	default:
 		err = cmd.Start()
 	}
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", s.Name, err)
 	}
-	started := &process{cmd.Process, make(chan struct{})}
 	go func() {
-		_ = cmd.Wait() // The node's log says why it ended.
+		_ = started.Wait() // The node's log says why it ended.
 		close(started.exited)
 	}()
 	s.current = started
@@ -141,6 +160,14 @@ func (s *Site) Restart() error {
 // Reboot crashes the node and loses what its machine held in memory. The node stays down until Start.
 func (s *Site) Reboot() error {
 	s.Kill()
+	// Only a virtual process can lose what it has not synced.
+	if p := s.process(); p != nil {
+		if virtual, can := p.Process.(interface{ CutPower(dir string) error }); can {
+			if err := virtual.CutPower(s.DataDir); err != nil {
+				return err
+			}
+		}
+	}
 	return os.RemoveAll(s.MarkDir)
 }
 

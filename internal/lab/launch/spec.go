@@ -47,6 +47,8 @@ type Spec struct {
 	Only func(topology.Site) bool
 	// Start starts a site's process, for example inside a network namespace.
 	Start func(*Site, *exec.Cmd) error
+	// Spawn, if set, is used in place of Start, and may run the command in a way of its own.
+	Spawn func(*Site, *exec.Cmd) (Process, error)
 	// Dial reaches the nodes' HTTP ports.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 }

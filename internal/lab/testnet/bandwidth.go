@@ -50,6 +50,10 @@ func (b Bandwidth) String() string {
 // Type names the value in a flag's help.
 func (Bandwidth) Type() string { return "rate" }
 
+func (b Bandwidth) timeFor(bytes uint64) time.Duration {
+	return time.Duration(8*bytes) * time.Second / time.Duration(b)
+}
+
 func (b Bandwidth) queueBytes() int {
 	return max(int(float64(b)/8*queueTime.Seconds()), leastQueueBytes)
 }

@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"time"
 )
@@ -25,6 +26,15 @@ type faults struct {
 
 func noFaults() faults {
 	return faults{Isolated: map[netip.Addr]bool{}, SiteCuts: map[netip.Addr]map[netip.Addr]bool{}, Impaired: map[netip.Addr]*impairedLink{}}
+}
+
+// oneWay draws the delay of a packet from one region to another, or between two sites of one.
+func (c *conditions) oneWay(from, to int) time.Duration {
+	roundTrip := c.RoundTrips[from][to] + rand.N(c.Jitter+1)
+	if from == to {
+		roundTrip += c.SiteRoundTrip
+	}
+	return roundTrip / 2
 }
 
 // endpoint is one end of a packet's path.

@@ -83,14 +83,19 @@ func (i *Impairment) carry(queue *linkQueue, bytes uint64) (delay time.Duration,
 	if i.Bandwidth == 0 {
 		return i.Delay, true
 	}
-	queue.Lock()
-	defer queue.Unlock()
+	wait, fits := queue.join(bytes, i.Bandwidth, impairedQueue)
+	return i.Delay + wait, fits
+}
+
+// join returns how soon a packet has passed a link, or false if the queue before it is too long.
+func (q *linkQueue) join(bytes uint64, bandwidth Bandwidth, longest time.Duration) (wait time.Duration, fits bool) {
+	q.Lock()
+	defer q.Unlock()
 	now := time.Now()
-	wait := max(queue.busyUntil.Sub(now), 0)
-	if wait > impairedQueue {
+	if wait = max(q.busyUntil.Sub(now), 0); wait > longest {
 		return 0, false
 	}
-	wait += time.Duration(8*bytes) * time.Second / time.Duration(i.Bandwidth)
-	queue.busyUntil = now.Add(wait)
-	return i.Delay + wait, true
+	wait += bandwidth.timeFor(bytes)
+	q.busyUntil = now.Add(wait)
+	return wait, true
 }

@@ -16,12 +16,31 @@ var ErrUnavailable = errors.New("the test network needs Linux, root and /dev/net
 
 // Network is a running test network. It is safe for concurrent use.
 type Network struct {
-	regions []*namespace
-	router  *routerProcess
+	regions []regionPart
+	router  routerPart
 
 	mu         sync.Mutex
 	conditions conditions
 	closed     bool
+}
+
+// regionPart is a namespace, or its stand-in in a Model.
+type regionPart interface {
+	enter() (leave func(), err error)
+	divert(from, to netip.Prefix) error
+	exempt(from, to netip.Prefix) error
+	separate(sites netip.Prefix) error
+	clearRules() error
+	limit(region int, site netip.Addr, bandwidth Bandwidth) error
+	dropped() (uint64, error)
+	congested() (uint64, error)
+	close()
+}
+
+// routerPart is a process, or its stand-in in a Model.
+type routerPart interface {
+	exchange(*conditions) (Stats, error)
+	stop()
 }
 
 // Available says whether New can work here.
@@ -58,17 +77,20 @@ func create(roundTrips Matrix, queues func(regions int) int) (*Network, error) {
 	return n, nil
 }
 
-func (n *Network) build(queues int) (err error) {
+func (n *Network) build(queues int) error {
+	var spaces []*namespace
 	for region := range n.conditions.RoundTrips {
 		space, err := newNamespace(region, queues)
 		if err != nil {
 			return fmt.Errorf("create region %d: %w", region, err)
 		}
-		n.regions = append(n.regions, space)
+		spaces, n.regions = append(spaces, space), append(n.regions, space)
 	}
-	if n.router, err = startRouter(n.regions); err != nil {
+	started, err := startRouter(spaces)
+	if err != nil {
 		return err
 	}
+	n.router = started
 	_, err = n.router.exchange(&n.conditions)
 	return err
 }

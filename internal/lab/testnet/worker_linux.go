@@ -172,12 +172,8 @@ func (w *worker) routeImpaired(c *conditions, run frame, from, to endpoint, due 
 }
 
 func (w *worker) dueTick(c *conditions, packet frame, region int) int64 {
-	roundTrip := c.RoundTrips[w.region][region] + rand.N(c.Jitter+1)
-	if region == w.region {
-		roundTrip += c.SiteRoundTrip
-	}
 	// The packet waited up to a tick to be read, and rounding down takes up to a tick off.
-	due := int64((w.now() + roundTrip/2) / tick)
+	due := int64((w.now() + c.oneWay(w.region, region)) / tick)
 	if c.Jitter > 0 && packet.isTCP() {
 		last := &w.lastDue[region][packet.flow()%flowSlots]
 		due = max(due, *last)

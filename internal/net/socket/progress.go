@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"syscall"
 	"time"
 )
@@ -27,8 +28,11 @@ type Progress struct {
 
 // ReadProgress returns zeros for a connection that is closed, or of another kind.
 func ReadProgress(conn syscall.Conn) (p Progress) {
-	if raw, err := conn.SyscallConn(); err == nil {
+	raw, err := conn.SyscallConn()
+	if err == nil {
 		_ = raw.Control(func(fd uintptr) { p = readProgress(fd) })
+	} else if read, unbacked := errors.AsType[Unbacked](err); unbacked {
+		p = read()
 	}
 	return p
 }

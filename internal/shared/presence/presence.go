@@ -12,6 +12,8 @@ import (
 	"crypto/rand"
 	"os"
 	"sync"
+
+	"example.com/kestrel/internal/shared/perprocess"
 )
 
 // Variable set to "off" leaves a process without a presence. That is for one that is checkpointed, killed and restored.
@@ -33,7 +35,9 @@ const (
 	Absent
 )
 
-var own = sync.OnceValues(func() (Name, *os.File) {
+var own = perprocess.Value(func() func() (Name, *os.File) { return sync.OnceValues(create) })
+
+func create() (Name, *os.File) {
 	if os.Getenv(Variable) == "off" {
 		return nil, nil
 	}
@@ -44,11 +48,11 @@ var own = sync.OnceValues(func() (Name, *os.File) {
 		return nil, nil
 	}
 	return name, socket
-})
+}
 
 // Own returns this process's presence, or nil. A child that is given the socket keeps the process present.
 // Nobody may close it.
-func Own() (name Name, socket *os.File) { return own() }
+func Own() (name Name, socket *os.File) { return own()() }
 
 // Look asks the kernel. It never waits, and the process that is looked for notices nothing.
 func (n Name) Look() State {
