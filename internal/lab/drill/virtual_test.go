@@ -18,7 +18,9 @@ import (
 	"example.com/kestrel/internal/lab/testnet"
 	"example.com/kestrel/internal/lab/virtual"
 	"example.com/kestrel/internal/net/socket"
+	"example.com/kestrel/internal/process/threads"
 	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 var errFullDisk = errors.New("a virtual disk is never full")
@@ -85,8 +87,18 @@ func (f *virtualFleet) startNode(d *Drill, node *launch.Site, cmd *exec.Cmd) (la
 		if err != nil {
 			return err
 		}
+		go reportLateness()
 		return server.Run(ctx, cfg, slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: cfg.LogLevel})))
 	})
+}
+
+// reportLateness is the part of threads.GovernNode that does not read or change the whole program.
+func reportLateness() {
+	const period = 500 * time.Millisecond
+	for {
+		due := <-time.After(sleep.ToBeat(period))
+		threads.Woke(time.Since(due))
+	}
 }
 
 func (f *virtualFleet) startLoad(d *Drill, region int, cmd *exec.Cmd) (launch.Process, io.WriteCloser, io.Reader, error) {
