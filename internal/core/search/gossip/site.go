@@ -77,6 +77,8 @@ type site struct {
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
+	// backlogs are those of its recent pauses, oldest first.
+	backlogs []backlog
 	// started is when the node did, but for its pauses since.
 	started clock.Time
 	// Until settledAt a restarted site gives hosts that it has never listed the time to come.
@@ -145,7 +147,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 		n.markPartial()
 	}
 	// A host whose reports cannot be dated may have been making them for any length of time.
-	since := now
+	since := s.readUpTo(now)
 	if epoch != 0 || now < max(s.partialUntil, s.settledAt) || s.inventory.own.listed == nil {
 		since = clock.Never
 	}
@@ -205,6 +207,9 @@ func (s *site) discount(pause time.Duration) {
 	s.started = s.started.Add(pause)
 	if s.settledAt != clock.Never {
 		s.settledAt = s.settledAt.Add(pause)
+	}
+	for i := range s.backlogs {
+		s.backlogs[i].until = s.backlogs[i].until.Add(pause)
 	}
 	for _, h := range s.hosts {
 		if h.expected() {
