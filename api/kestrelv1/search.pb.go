@@ -483,8 +483,10 @@ type SearchRequest struct {
 	// With order_by and limit: draw the hosts at random from so many of the best.
 	AmongBest uint32 `protobuf:"varint,16,opt,name=among_best,json=amongBest,proto3" json:"among_best,omitempty"`
 	// Either returns totals in place of hosts: one for each value of group_by, which is like per, with the sums of up to eight attributes.
-	GroupBy       string   `protobuf:"bytes,17,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
-	Sum           []string `protobuf:"bytes,18,rep,name=sum,proto3" json:"sum,omitempty"`
+	GroupBy string   `protobuf:"bytes,17,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	Sum     []string `protobuf:"bytes,18,rep,name=sum,proto3" json:"sum,omitempty"`
+	// With count and compact: a row with no site may stand for many hosts, as the Go library reads it.
+	TakesSums     bool `protobuf:"varint,19,opt,name=takes_sums,json=takesSums,proto3" json:"takes_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,13 @@ func (x *SearchRequest) GetSum() []string {
 		return x.Sum
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetTakesSums() bool {
+	if x != nil {
+		return x.TakesSums
+	}
+	return false
 }
 
 // FoundHost is one report that satisfies the query.
@@ -1274,7 +1283,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
 	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1a\n" +
-	"\benrolled\x18\x05 \x01(\bR\benrolled\"\xde\x03\n" +
+	"\benrolled\x18\x05 \x01(\bR\benrolled\"\xfd\x03\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +
@@ -1298,7 +1307,9 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\n" +
 	"among_best\x18\x10 \x01(\rR\tamongBest\x12\x19\n" +
 	"\bgroup_by\x18\x11 \x01(\tR\agroupBy\x12\x10\n" +
-	"\x03sum\x18\x12 \x03(\tR\x03sum\"\xae\x02\n" +
+	"\x03sum\x18\x12 \x03(\tR\x03sum\x12\x1d\n" +
+	"\n" +
+	"takes_sums\x18\x13 \x01(\bR\ttakesSums\"\xae\x02\n" +
 	"\tFoundHost\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/node/search"
@@ -23,6 +24,7 @@ func (n *Node) startSearch() error {
 	service.Log = n.Log
 	service.Listed = n.listed
 	service.Behind = n.Caller.Behind
+	service.AllMarkNewcomers = func() bool { return n.Format() >= replica.Format080 }
 	cells := &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas, ReadMap: n.Maps.Read}
 	service.Cells, service.ReadReserved = cells, cells.Reserved
 	service.Stranded = n.stranded

@@ -109,12 +109,15 @@ type Answer struct {
 	gossip.Result
 	handover.Verdict
 	Ages []time.Duration
+	// Sent counts the rows that the node gave its caller.
+	Sent int
 }
 
 // Ask starts a query. If the node dies or refuses, done is never called.
 func (s *Sim) Ask(site *Site, request *kestrelv1.SearchRequest, done func(Answer)) {
 	q, err := query.Compile(request)
 	must(err)
+	q.Sums = handover.CountsAll(request)
 	sent := s.read(&site.client)
 	s.after(localDelay, &site.server, func() {
 		s.step(site, func(arrived clock.Time) {
@@ -138,7 +141,7 @@ func (s *Sim) Ask(site *Site, request *kestrelv1.SearchRequest, done func(Answer
 }
 
 func cut(request *kestrelv1.SearchRequest, result gossip.Result, now clock.Time) Answer {
-	answer, last := Answer{Result: result}, handover.NewCut(request)
+	answer, last := Answer{Result: result, Sent: len(result.Rows)}, handover.NewCut(request)
 	answer.Rows = nil
 	for _, row := range result.Rows {
 		if age, keep := last.Keep(&row, now); keep {

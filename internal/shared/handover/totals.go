@@ -17,6 +17,14 @@ func WantsTotals(request *kestrelv1.SearchRequest) bool {
 	return request.GetGroupBy() != "" || len(request.GetSum()) > 0
 }
 
+// CountsAll reports whether a request is for one number, that of all matches. Some rows of its answer may then be totals.
+func CountsAll(request *kestrelv1.SearchRequest) bool {
+	return request.GetCount() && request.GetLimit() == 0 && !StandsForOthers(request)
+}
+
+// IsTotal tells a total's row from a host's.
+func IsTotal(row *table.Row) bool { return row.Site == "" }
+
 // StandsForOthers reports whether a row of the answer may stand for matches that were left out, so that none can be dropped unflagged.
 func StandsForOthers(request *kestrelv1.SearchRequest) bool {
 	return WantsTotals(request) || request.GetMaxPer() > 0

@@ -83,7 +83,7 @@ func (n *Node) needsOwnHosts(j *job) bool {
 		return false
 	}
 	// Totals that members gave may have some of the site's hosts already.
-	if j.delegates() && len(j.Rows) > 0 {
+	if j.delegates() && len(j.Rows) > 0 || j.query.Sums && oldestSum(j.Rows) != clock.Forever {
 		return false
 	}
 	// A fleet that is only slow would have the job wait for witnesses, and then fetch it again.

@@ -15,11 +15,14 @@ type stay struct {
 }
 
 // file adds a host to the part of its group, and of those that it has lately left.
-func (n *Node) file(h *host, parts [][]table.Row) {
+func (n *Node) file(h *host, b *batch, parts [][]table.Row) {
 	group := slices.IndexFunc(n.layout.Own.Groups, func(g *groups.Group) bool { return g.Holds(&h.row) })
 	h.stays = slices.DeleteFunc(h.stays, func(s stay) bool { return s.group == group || s.until < n.time.local })
 	h.stays = append(h.stays, stay{group, n.time.local.Add(lingerTime)})
 	for _, s := range h.stays {
+		if n.now.Sub(max(h.arrived, h.came)) < newcomerTime {
+			n.noteNewcomer(h, b, s.group, len(parts[s.group]))
+		}
 		parts[s.group] = append(parts[s.group], h.row)
 	}
 }

@@ -125,7 +125,7 @@ func (n *Node) deliver(p *porter, group *groups.Group) {
 	bytes := 0
 	for _, b := range p.waiting {
 		if b.number > f.sent && bytes < maxBatchBytes {
-			coded := b.encode(n.now, b.parts[group.Index:group.Index+1])
+			coded := b.encodePart(n.now, group.Index)
 			delivery.Batches = append(delivery.Batches, coded)
 			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])+b.unlistedBytes()
 		}

@@ -75,9 +75,13 @@ func (j *job) ignoreFartherPlaces() {
 
 // arrange puts a job's rows in their final order and drops those past the spares.
 func (n *Node) arrange(j *job) {
-	q, gathered := j.query, len(j.Rows)
-	j.Rows = slices.DeleteFunc(j.Rows, func(row table.Row) bool { return n.now.TrueAge(row.Born) > handover.Oldest })
-	if len(j.Rows) < gathered && handover.StandsForOthers(q.Request) {
+	q, displaced := j.query, false
+	j.Rows = slices.DeleteFunc(j.Rows, func(row table.Row) bool {
+		expired := n.now.TrueAge(row.Born) > handover.Oldest
+		displaced = displaced || expired && (handover.IsTotal(&row) || handover.StandsForOthers(q.Request))
+		return expired
+	})
+	if displaced {
 		j.cutShort()
 	}
 	wanted := q.Wanted()
@@ -123,7 +127,7 @@ func (n *Node) addUp(j *job) {
 	}
 	sums := make([]float64, len(words))
 	j.Rows = slices.DeleteFunc(j.Rows, func(row table.Row) bool {
-		if row.Site == "" {
+		if handover.IsTotal(&row) {
 			return false
 		}
 		for i, word := range words {

@@ -13,7 +13,9 @@ import (
 
 // matches is what a member finds for one query.
 type matches struct {
-	rows              []table.Row
+	rows []table.Row
+	// newcomers are apart from the rows only in a count that has sums.
+	newcomers         []newcomer
 	scanned           int
 	truncated, tooOld bool
 	// tooEarly says that a match was from before the time asked for.
@@ -118,9 +120,8 @@ func (s *scanner) filter(b *batch, c *cursor) bool {
 	return c.rows != 0
 }
 
-// take reports whether a match is of use.
-func (s *scanner) take(block *table.Block, place int) bool {
-	born := block.Born(place)
+// timely reports whether a match is young enough.
+func (s *scanner) timely(born clock.Time) bool {
 	switch age := s.now.TrueAge(born); {
 	case age > handover.Oldest:
 		return false
@@ -129,6 +130,14 @@ func (s *scanner) take(block *table.Block, place int) bool {
 		return false
 	case born < s.since:
 		s.tooEarly = true
+		return false
+	}
+	return true
+}
+
+// take reports whether a match is of use.
+func (s *scanner) take(block *table.Block, place int) bool {
+	if !s.timely(block.Born(place)) {
 		return false
 	}
 	switch row := block.Row(place); {

@@ -56,6 +56,8 @@ type host struct {
 	// arrived is when it last came from elsewhere or after a silence, and change the version of the outbox that says so.
 	arrived clock.Time
 	change  uint64
+	// came is when the first report was made of those that have since kept it a row at the site.
+	came clock.Time
 	// unsought says that it has not been looked for on other lists since, and roams that it may be on that of any site.
 	unsought, roams bool
 	// strange says that its reporter is new to the site, and that not every cell has been asked about it since.
@@ -233,6 +235,9 @@ func (n *Node) store(report Report) {
 	h := n.site.host(row.ID, row.Born)
 	if n.site.heed(&report, row.Born, n.now); h.row.Site != "" && row.Born < h.row.Born {
 		return
+	}
+	if h.row.Site == "" || n.now.Sub(h.row.Born) > handover.Oldest {
+		h.came = row.Born
 	}
 	h.row, h.leftUnknown = row, report.LeftUnknown
 	if h.batched != n.site.batches {

@@ -60,6 +60,15 @@ func (g *Group) Holds(row *table.Row) bool {
 	return true
 }
 
+// Filter is [Group.Holds] for all the rows of a block.
+func (g *Group) Filter(block *table.Block) table.Set {
+	rows := block.All
+	for _, r := range g.ranges {
+		rows = r.Filter(block, rows)
+	}
+	return rows
+}
+
 // box has, for each attribute, the places of two of its bounds.
 type box struct {
 	spans [][2]int

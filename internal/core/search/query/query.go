@@ -36,6 +36,8 @@ type Query struct {
 	MaxAge time.Duration
 	// DoubtsClocks says that a date suggests a freeze, so that near clocks will not do whoever trusts them.
 	DoubtsClocks bool
+	// Sums says that the query is a count which the groups may add up.
+	Sums bool
 	// Salt and places are set by [Query.In].
 	Salt   uint64
 	places Places
@@ -170,6 +172,16 @@ func (r Range) lowest() bool { return math.IsInf(r.Low, -1) }
 func (r Range) Holds(row *table.Row) bool {
 	value, ok := row.Number(r.Attribute)
 	return ok && r.Low <= value && value < r.High || !ok && r.lowest()
+}
+
+// Filter returns those of some rows of a block that are in the range.
+func (r Range) Filter(block *table.Block, rows table.Set) table.Set {
+	column := block.Attribute(r.Attribute)
+	found := column.Between(rows, r.Low, math.Nextafter(r.High, math.Inf(-1)))
+	if r.lowest() {
+		found |= rows &^ column.Rows
+	}
+	return found
 }
 
 // MayMatchRanges is false only if no host that is in all of some ranges can match.
