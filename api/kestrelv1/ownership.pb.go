@@ -3426,7 +3426,10 @@ type ReadPoint struct {
 	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// Stands for the homes that a list of several has found to exist.
-	Homes         uint64 `protobuf:"fixed64,3,opt,name=homes,proto3" json:"homes,omitempty"`
+	Homes uint64 `protobuf:"fixed64,3,opt,name=homes,proto3" json:"homes,omitempty"`
+	// Of a list of several homes: the places that it has reached in other cells, and how many homes the next page may need.
+	Others        []*ReadPoint `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
+	PageHomes     uint32       `protobuf:"varint,5,opt,name=page_homes,json=pageHomes,proto3" json:"page_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3478,6 +3481,20 @@ func (x *ReadPoint) GetIndex() uint64 {
 func (x *ReadPoint) GetHomes() uint64 {
 	if x != nil {
 		return x.Homes
+	}
+	return 0
+}
+
+func (x *ReadPoint) GetOthers() []*ReadPoint {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *ReadPoint) GetPageHomes() uint32 {
+	if x != nil {
+		return x.PageHomes
 	}
 	return 0
 }
@@ -4814,11 +4831,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06values\x18\x05 \x01(\bR\x06values\x12.\n" +
 	"\aread_at\x18\x06 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\x12\x18\n" +
-	"\awaiting\x18\a \x01(\bR\awaiting\"K\n" +
+	"\awaiting\x18\a \x01(\bR\awaiting\"\x99\x01\n" +
 	"\tReadPoint\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05homes\x18\x03 \x01(\x06R\x05homes\"\x9c\x01\n" +
+	"\x05homes\x18\x03 \x01(\x06R\x05homes\x12-\n" +
+	"\x06others\x18\x04 \x03(\v2\x15.kestrel.v1.ReadPointR\x06others\x12\x1d\n" +
+	"\n" +
+	"page_homes\x18\x05 \x01(\rR\tpageHomes\"\x9c\x01\n" +
 	"\fListResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.kestrel.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
@@ -5036,62 +5056,63 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	37, // 21: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
 	37, // 22: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
 	41, // 23: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
-	37, // 24: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	41, // 25: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
-	45, // 26: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
-	2,  // 27: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	37, // 28: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	49, // 29: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
-	57, // 30: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
-	48, // 31: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
-	3,  // 32: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
-	45, // 33: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
-	37, // 34: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
-	6,  // 35: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	8,  // 36: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	8,  // 37: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	11, // 38: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	15, // 39: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	17, // 40: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	20, // 41: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	22, // 42: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	24, // 43: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	26, // 44: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	28, // 45: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	31, // 46: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	33, // 47: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	38, // 48: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	40, // 49: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	43, // 50: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	46, // 51: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	50, // 52: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	52, // 53: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	54, // 54: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	7,  // 55: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	9,  // 56: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	9,  // 57: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	12, // 58: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	16, // 59: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	19, // 60: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	21, // 61: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	23, // 62: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	25, // 63: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	27, // 64: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	29, // 65: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	32, // 66: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	35, // 67: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	39, // 68: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	42, // 69: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	44, // 70: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	47, // 71: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	51, // 72: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	53, // 73: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	55, // 74: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	55, // [55:75] is the sub-list for method output_type
-	35, // [35:55] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	41, // 24: kestrel.v1.ReadPoint.others:type_name -> kestrel.v1.ReadPoint
+	37, // 25: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	41, // 26: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	45, // 27: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	2,  // 28: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
+	37, // 29: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	49, // 30: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
+	57, // 31: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	48, // 32: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
+	3,  // 33: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
+	45, // 34: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
+	37, // 35: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
+	6,  // 36: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	8,  // 37: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	8,  // 38: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	11, // 39: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	15, // 40: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	17, // 41: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	20, // 42: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	22, // 43: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	24, // 44: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	26, // 45: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	28, // 46: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	31, // 47: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	33, // 48: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	38, // 49: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	40, // 50: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	43, // 51: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	46, // 52: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	50, // 53: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	52, // 54: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	54, // 55: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	7,  // 56: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	9,  // 57: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	9,  // 58: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	12, // 59: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	16, // 60: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	19, // 61: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	21, // 62: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	23, // 63: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	25, // 64: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	27, // 65: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	29, // 66: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	32, // 67: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	35, // 68: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	39, // 69: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	42, // 70: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	44, // 71: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	47, // 72: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	51, // 73: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	53, // 74: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	55, // 75: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	56, // [56:76] is the sub-list for method output_type
+	36, // [36:56] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }

@@ -2948,8 +2948,10 @@ type ListQuery struct {
 	ForFeed bool `protobuf:"varint,140,opt,name=for_feed,json=forFeed,proto3" json:"for_feed,omitempty"`
 	// The prefix is that of a home's reservations, and those of one host may come as one record that has their sums.
 	SumReservations bool `protobuf:"varint,150,opt,name=sum_reservations,json=sumReservations,proto3" json:"sum_reservations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The list goes on through these homes, which follow the prefix's in key order.
+	LaterHomes    []string `protobuf:"bytes,170,rep,name=later_homes,json=laterHomes,proto3" json:"later_homes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListQuery) Reset() {
@@ -3036,6 +3038,13 @@ func (x *ListQuery) GetSumReservations() bool {
 		return x.SumReservations
 	}
 	return false
+}
+
+func (x *ListQuery) GetLaterHomes() []string {
+	if x != nil {
+		return x.LaterHomes
+	}
+	return nil
 }
 
 // StreamQuery reads a session's grants after a position. Any replica can continue the stream.
@@ -3775,9 +3784,12 @@ type Answer struct {
 	// Of a list of one home: the cell marks relabellings.
 	MarksLabels bool `protobuf:"varint,160,opt,name=marks_labels,json=marksLabels,proto3" json:"marks_labels,omitempty"`
 	// Of a watch with `labels_after`: no record is left.
-	AllLabels     bool `protobuf:"varint,161,opt,name=all_labels,json=allLabels,proto3" json:"all_labels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllLabels bool `protobuf:"varint,161,opt,name=all_labels,json=allLabels,proto3" json:"all_labels,omitempty"`
+	// Of a list: the cell knows of later_homes, which 0.7.0 ignores. It has passed over those at these places, since it does not serve them.
+	ListsLaterHomes bool     `protobuf:"varint,170,opt,name=lists_later_homes,json=listsLaterHomes,proto3" json:"lists_later_homes,omitempty"`
+	Unserved        []uint32 `protobuf:"varint,171,rep,packed,name=unserved,proto3" json:"unserved,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -3983,6 +3995,20 @@ func (x *Answer) GetAllLabels() bool {
 		return x.AllLabels
 	}
 	return false
+}
+
+func (x *Answer) GetListsLaterHomes() bool {
+	if x != nil {
+		return x.ListsLaterHomes
+	}
+	return false
+}
+
+func (x *Answer) GetUnserved() []uint32 {
+	if x != nil {
+		return x.Unserved
+	}
+	return nil
 }
 
 type Record struct {
@@ -7235,7 +7261,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12.\n" +
 	"\x04feed\x18\x8c\x01 \x01(\v2\x17.kestrel.wire.FeedQueryH\x00R\x04feed\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
-	"\x04kind\"\xdf\x01\n" +
+	"\x04kind\"\x81\x02\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
@@ -7244,7 +7270,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06values\x18\x05 \x01(\bR\x06values\x12\x18\n" +
 	"\awaiting\x18\x06 \x01(\bR\awaiting\x12\x1a\n" +
 	"\bfor_feed\x18\x8c\x01 \x01(\bR\aforFeed\x12*\n" +
-	"\x10sum_reservations\x18\x96\x01 \x01(\bR\x0fsumReservations\"\x82\x01\n" +
+	"\x10sum_reservations\x18\x96\x01 \x01(\bR\x0fsumReservations\x12 \n" +
+	"\vlater_homes\x18\xaa\x01 \x03(\tR\n" +
+	"laterHomes\"\x82\x01\n" +
 	"\vStreamQuery\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
@@ -7310,7 +7338,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xe8\x06\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xb2\a\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -7341,7 +7369,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"relabelled\x12\"\n" +
 	"\fmarks_labels\x18\xa0\x01 \x01(\bR\vmarksLabels\x12\x1e\n" +
 	"\n" +
-	"all_labels\x18\xa1\x01 \x01(\bR\tallLabels\"\xed\x01\n" +
+	"all_labels\x18\xa1\x01 \x01(\bR\tallLabels\x12+\n" +
+	"\x11lists_later_homes\x18\xaa\x01 \x01(\bR\x0flistsLaterHomes\x12\x1b\n" +
+	"\bunserved\x18\xab\x01 \x03(\rR\bunserved\"\xed\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

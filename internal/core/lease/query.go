@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -126,107 +125,6 @@ func (s *State) get(key string, maxBytes int) *wire.Answer {
 		answer.Records = append(answer.Records, described)
 	}
 	return answer
-}
-
-func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
-	answer := &wire.Answer{Index: s.index}
-	if name, _, oneHome := strings.Cut(query.GetPrefix(), "/"); oneHome {
-		h, _ := s.servedHome(name)
-		if h == nil {
-			return s.wrongCell(name)
-		}
-		answer.Position, answer.Followed, answer.Relabelled = h.Revision, h.Followed, s.saved.Fence
-		answer.MarksLabels = s.has(toldLabels)
-		if query.SumReservations {
-			return s.sumReservations(query, answer)
-		}
-	} else {
-		for _, other := range slices.Sorted(maps.Keys(s.homes)) {
-			if s.homes[other].serving() && strings.HasPrefix(other, name) {
-				answer.Homes = append(answer.Homes, other)
-			}
-		}
-	}
-	limit := limits.ListRecords
-	if query.GetLimit() > 0 {
-		limit = min(limit, int(query.Limit))
-	}
-	p, scanned, last := page{answer: answer, limit: maxBytes}, 0, ""
-	values := runReader{State: s, most: limit, wants: func(_, r *record) bool {
-		return strings.HasPrefix(r.key, query.Prefix) && r.matches(query)
-	}}
-	s.candidates(query, func(r *record) bool {
-		if answer.More = scanned == maxScanned; answer.More {
-			return false
-		}
-		if scanned++; r.home.serving() && r.matches(query) {
-			if answer.More = len(answer.Records) == limit || p.bytes >= pageBytes; answer.More {
-				return false
-			}
-			described := s.describe(r, false)
-			if query.GetForFeed() {
-				r.completeForFeed(described)
-			}
-			if query.GetValues() {
-				described.Value = values.read(r, min(cmp.Or(maxBytes, pageBytes), pageBytes)-p.bytes)
-			}
-			if answer.More = !p.fits(described.SizeVT()); answer.More {
-				return false
-			}
-			answer.Records = append(answer.Records, described)
-		}
-		last = r.key
-		return true
-	})
-	if s.effort += scanned * scannedEffort; answer.More {
-		answer.Next = last
-	}
-	return answer
-}
-
-func (r *record) matches(query *wire.ListQuery) bool {
-	if query.GetWaiting() && !r.orphan && (r.owner.session == nil || !r.owner.ended || r.pool == "") {
-		return false
-	}
-	return query.GetOwner() == "" || r.held() && r.owner.named(query.Owner)
-}
-
-// candidates visits, in key order, at least the records that a list asks for. An owner of few
-// records is answered from its sessions, so that the size of the home does not matter.
-func (s *State) candidates(query *wire.ListQuery, visit func(*record) bool) {
-	owned, few := s.fewOwnedBy(query.GetOwner())
-	if !few {
-		s.ascend(query.GetPrefix(), query.GetAfter(), visit)
-		return
-	}
-	owned = slices.DeleteFunc(owned, func(r *record) bool { return r.key <= query.After || !strings.HasPrefix(r.key, query.Prefix) })
-	slices.SortFunc(owned, func(a, b *record) int { return strings.Compare(a.key, b.key) })
-	for _, r := range owned {
-		if !visit(r) {
-			return
-		}
-	}
-}
-
-func (s *State) fewOwnedBy(owner string) (owned []*record, few bool) {
-	if owner == "" {
-		return nil, false
-	}
-	s.effort += len(s.attached) * scannedEffort
-	for _, c := range s.attached {
-		if !c.named(owner) {
-			continue
-		}
-		if len(owned)+c.records.Len() > maxScanned {
-			return nil, false
-		}
-		s.effort += c.records.Len() * scannedEffort
-		c.records.Ascend(func(r *record) bool {
-			owned = append(owned, r)
-			return true
-		})
-	}
-	return owned, true
 }
 
 // stream returns a session's leases and notices after a position. The stream is not a log but a

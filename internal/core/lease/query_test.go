@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -216,4 +217,30 @@ func TestEventsDoNotPinRefusedWrites(t *testing.T) {
 	}
 	require.LessOrEqual(t, c.homes["h"].events.len(), maxPinnedBytes/limits.ValueBytes)
 	require.NotZero(t, c.homes["h"].events.len())
+}
+
+func TestAListGoesOnThroughLaterHomes(t *testing.T) {
+	c := newCell(t)
+	for _, home := range []string{"i", "j", "k"} {
+		c.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home}}})
+	}
+	for _, key := range []string{"h/a", "j/unasked", "k/a", "k/b"} {
+		c.take(1, key)
+	}
+	ask := func(query *wire.ListQuery) *wire.Answer {
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: query}})
+		return answer
+	}
+	answer := ask(&wire.ListQuery{Prefix: "h/", LaterHomes: []string{"i", "ii", "k"}, Limit: 2})
+	require.Equal(t, []string{"h/a", "k/a"}, []string{answer.Records[0].Key, answer.Records[1].Key})
+	require.Equal(t, []uint32{1}, answer.Unserved)
+	require.Equal(t, "k/a", answer.Next)
+
+	answer = ask(&wire.ListQuery{Prefix: "h/", LaterHomes: []string{"i", "k"}, Limit: 1})
+	require.Equal(t, "k/", answer.Next, "the empty home need not be asked for again")
+
+	c.TakeEffort()
+	answer = ask(&wire.ListQuery{Prefix: "h/", LaterHomes: slices.Repeat([]string{"i"}, 3*maxScanned)})
+	require.True(t, answer.More)
+	require.LessOrEqual(t, c.TakeEffort(), (maxScanned+10)*scannedEffort)
 }

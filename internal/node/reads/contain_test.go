@@ -43,7 +43,9 @@ func TestAPanicAtTheNodeThatIsAskedCostsOnlyThatRead(t *testing.T) {
 	refused(nil, s.StartGet(auth.Anyone, "", "h/k", time.Now().Add(time.Minute), nil))
 	refused(nil, s.Watch(&kestrelv1.WatchRequest{Prefix: "h/"}, callStream[kestrelv1.WatchResponse]{ctx: ctx}))
 	refused(nil, s.Feed(&kestrelv1.FeedRequest{Prefix: "h/"}, callStream[kestrelv1.FeedResponse]{ctx: ctx}))
-	refused(s.listAll(ctx, &kestrelv1.ListRequest{}, []string{"h/"}, 1, 1))
+	ask := &listAsk{homes: []*listedHome{{prefix: "h/"}}}
+	s.newListPage(&kestrelv1.ListRequest{}, []string{"h/"}, 1).askAll(ctx, []*listAsk{ask})
+	refused(nil, ask.err)
 	_, _, err := (&read{server: s, shares: s.reads, unpaced: true}).record(ctx, "h", "h/k")
 	refused(nil, err)
 	fed, end := context.WithCancelCause(ctx)
