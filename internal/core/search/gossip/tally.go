@@ -82,6 +82,10 @@ func (n *Node) recount(j *job) {
 			continue
 		}
 		n.Counters.Recounts++
+		// A member that was slow to answer is the likeliest to hold other batches.
+		if j.deadline.Sub(n.now) < n.layout.RoundTrip(t.shard.Sites[0])+patience {
+			n.prolong(j)
+		}
 		for _, group := range t.answered {
 			n.open(&call{job: j, group: group, regions: []string{t.shard.Region}, recount: contested})
 		}
