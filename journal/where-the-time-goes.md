@@ -12,7 +12,7 @@ The first of eight regions goes dark, with a fifteenth of the records.
 There were 500 virtual machines of two cores, with six sites each, since 1,000 were not to be had. Regions were 80 to 250 ms apart, with an MTU of 1,500.
 Tunnels on the same cores join the machines, so packets are dear. Their hosts withheld 8% of the time on average, and 30 to 60% from a few.
 Every run is listed, and each is one run. [runs/fleet-0.7.0](runs/fleet-0.7.0) has each run's whole output, and `experiments/fleettable` the tools that made the figures.
-`bench/fleet.sh` has the command for later runs.
+`kestrel drill fleet` now prints such tables itself, and `bench/fleet.sh` has the command.
 
 | Fleet | Sites a cell | Write gap p50 / p99 / longest, s | Limit, s | False failovers | Others' failed writes | Calm write p50 / p99, ms | Busy in the calm |
 |---|---|---|---|---|---|---|---|

@@ -32,6 +32,14 @@ var crowded = flag.Bool("drills.crowded", false, "show the known issue that need
 
 var quick = []string{"region-dark", "power-cut"}
 
+// unavailable skips a test that this machine cannot run, unless every drill was asked for.
+func unavailable(t *testing.T, why error) {
+	if *all {
+		t.Fatal("-drills.all was given, but this drill cannot run here: ", why)
+	}
+	t.Skip(why)
+}
+
 func TestDrills(t *testing.T) {
 	for _, scenario := range Scenarios() {
 		if !*all && !slices.Contains(quick, scenario.Name) {
@@ -43,7 +51,7 @@ func TestDrills(t *testing.T) {
 			o.Binary = launchtest.Binary(t)
 			result, err := runInTurn(t, scenario, o)
 			if errors.Is(err, ErrNeedsNetwork) || errors.Is(err, ErrNeedsClocks) || errors.Is(err, testdisk.ErrUnavailable) || errors.Is(err, confine.ErrUnavailable) {
-				t.Skip(err)
+				unavailable(t, err)
 			}
 			require.NoError(t, err)
 			requirePassed(t, result)

@@ -82,10 +82,10 @@ func conduct(ctx context.Context, f Fleet, from netip.Addr) (*Result, error) {
 	result.Usage = c.usage(reports)
 	result.fill(summary, c.plan.layout, c.plan.Workload)
 	result.Breakdown = c.plan.breakDown(summary, milestones, c.plan.Workload, c.plan.survivorsRoundTrip())
-	err = errors.Join(c.weigh(summary, reports), c.traceCells(summary, milestones))
+	err = c.account(result, reports, milestones)
 	everywhere(ctx, c, verdictStep, 0, same(result.Passed))
 	if err != nil {
-		c.Progress("the machines' readings were not kept: %v", err)
+		c.Progress("the machines' figures are incomplete: %v", err)
 	}
 	return result, nil
 }

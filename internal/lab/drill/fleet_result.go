@@ -2,6 +2,7 @@ package drill
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -43,6 +44,8 @@ type FleetResult struct {
 	// Calm is over all machines, and Burst by region.
 	Calm  MachinesUse            `json:"calm"`
 	Burst map[string]MachinesUse `json:"burst"`
+	// Time is missing if no record moved.
+	Time *TimeSpent `json:"time,omitempty"`
 }
 
 // MachinesUse is what some machines used each second.
@@ -76,8 +79,21 @@ type machineFigures struct {
 	Readings meter.Readings `json:"readings"`
 }
 
-// weigh works out what the machines used, and saves each one's figures.
-func (c *conductor) weigh(summary *check.Summary, reports map[string]played) error {
+// account adds the machines' figures to the result, and saves each machine's and each lost cell's.
+func (c *conductor) account(result *Result, reports map[string]played, milestones []milestone) (err error) {
+	study := timeStudy{
+		run: c.run, machines: c.weigh(result.summary, reports), cells: c.traceCells(result.summary, milestones), lostRegion: c.plan.regionName(0),
+	}
+	study.burstFrom = c.figures.BurstFrom
+	if stages := result.Breakdown; len(stages) > 0 {
+		study.floor = stages[len(stages)-1].Floor
+	}
+	c.figures.Time, err = tryTimeSpent(study)
+	return errors.Join(err, writeJSON(filepath.Join(c.Dir, machinesFile), study.machines), writeJSON(filepath.Join(c.Dir, cellsFile), study.cells))
+}
+
+// weigh works out what the machines used, and returns each one's figures.
+func (c *conductor) weigh(summary *check.Summary, reports map[string]played) map[string]machineFigures {
 	fault := c.run.Faults[0]
 	after := func(gap tally.Millis) history.Time {
 		return fault.At.Add(time.Duration(min(gap, millis(c.FaultFor)) * tally.Millis(time.Millisecond)))
@@ -107,7 +123,7 @@ func (c *conductor) weigh(summary *check.Summary, reports map[string]played) err
 			f.Burst[c.plan.regionName(region)] = burst
 		}
 	}
-	return writeJSON(filepath.Join(c.Dir, machinesFile), machines)
+	return machines
 }
 
 type cellFigures struct {
@@ -117,8 +133,8 @@ type cellFigures struct {
 	Heirs map[string]check.Transfer `json:"heirs"`
 }
 
-// traceCells saves how each lost cell failed over, with times from the fault.
-func (c *conductor) traceCells(summary *check.Summary, milestones []milestone) error {
+// traceCells says how each lost cell failed over, with times from the fault.
+func (c *conductor) traceCells(summary *check.Summary, milestones []milestone) map[string]*cellFigures {
 	fault, cells := c.run.Faults[0], map[string]*cellFigures{}
 	for _, owner := range fault.Silenced {
 		cell := c.plan.cellOf[c.plan.fleet[owner].Name]
@@ -135,7 +151,7 @@ func (c *conductor) traceCells(summary *check.Summary, milestones []milestone) e
 			figures.Milestones = append(figures.Milestones, m)
 		}
 	}
-	return writeJSON(filepath.Join(c.Dir, cellsFile), cells)
+	return cells
 }
 
 func (c *conductor) usage(reports map[string]played) *Usage {
@@ -148,6 +164,13 @@ func (c *conductor) usage(reports map[string]played) *Usage {
 	}
 	u.addNodes(c.plan.layout, nodes)
 	return u
+}
+
+func (f *FleetResult) timeSpent() *TimeSpent {
+	if f == nil {
+		return nil
+	}
+	return f.Time
 }
 
 func (f *FleetResult) rows() []Row {

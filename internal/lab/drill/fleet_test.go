@@ -35,12 +35,13 @@ type rehearsed struct {
 	Fleet    struct {
 		Absent []string
 		Calm   MachinesUse
+		Time   struct{ Machines []Split }
 	}
 }
 
 func rehearse(t *testing.T, absent string, args ...string) *rehearsal {
 	if !testnet.Available() {
-		t.Skip(testnet.ErrUnavailable)
+		unavailable(t, testnet.ErrUnavailable)
 	}
 	t.Parallel()
 	awaitCores(t, heavyCores)
@@ -91,6 +92,8 @@ func TestAFleetGoesOnWithoutAMachineThatNeverCame(t *testing.T) {
 	require.Equal(t, 200, result.Moved)
 	require.Equal(t, []string{absent}, result.Fleet.Absent)
 	require.Positive(t, result.Fleet.Calm.Mean.Nodes)
+	require.NotEmpty(t, result.Fleet.Time.Machines)
+	require.Equal(t, 3, result.Fleet.Time.Machines[0].Machines)
 }
 
 func TestAFleetsRegionIsCutOffAlive(t *testing.T) {
@@ -107,7 +110,7 @@ func TestABusyFleetMeetsEveryFaultInOneRun(t *testing.T) {
 		t.Skip("needs -drills.all")
 	}
 	if err := tryClocks(); err != nil {
-		t.Skip(err)
+		unavailable(t, err)
 	}
 	const busy = "--controllers 4 --pools 2 --scattered 0.5 --churn 10 --storm 20 --failback --cold-start"
 	result := rehearse(t, "", strings.Fields(busy+" --fault-for 6s --recovery 10s --pause-owners 1 --clocks-apart")...).result()

@@ -26,6 +26,8 @@ type chart struct {
 	Lines          []line
 	Faults         []band
 	XTicks, YTicks []tick
+	// Stacked lines are each the top of a layer, the lowest first.
+	Stacked bool
 }
 
 type line struct{ Name, Points string }
@@ -69,6 +71,10 @@ func (r *Result) WriteReport(out io.Writer) error {
 		charts = append(charts, newChart("Records recovered", run, granted, recovered))
 	}
 	charts = append(charts, newChart("Write latency of healthy controllers, ms", run, median, tail))
+	spent := r.Fleet.timeSpent()
+	if spent != nil {
+		charts = append(charts, spent.charts...)
+	}
 	return html.Doctype(html.HTML(html.Lang("en"),
 		html.Meta(html.Charset("utf-8")),
 		html.Meta(html.Name("viewport"), html.Content("width=device-width, initial-scale=1")),
@@ -76,10 +82,19 @@ func (r *Result) WriteReport(out io.Writer) error {
 		html.StyleEl(gomponents.Raw(reportStyle)),
 		html.H1(gomponents.If(!r.Passed, html.Class("failed")), gomponents.Text(r.Verdict())),
 		gomponents.Map(charts, chart.draw),
+		gomponents.Map(spent.tables(r.WriteGap), table.draw),
 		html.Table(gomponents.Map(r.Rows(), func(row Row) gomponents.Node {
 			return html.Tr(html.Th(gomponents.Text(row.Label)), html.Td(gomponents.Text(row.Text)))
 		})),
 	)).Render(out)
+}
+
+func (t table) draw() gomponents.Node {
+	row := func(cell func(...gomponents.Node) gomponents.Node, texts []string) gomponents.Node {
+		return html.Tr(gomponents.Map(texts, func(text string) gomponents.Node { return cell(gomponents.Text(text)) }))
+	}
+	return html.Table(html.Caption(gomponents.Text(t.title)), html.THead(row(html.Th, t.rows[0])),
+		gomponents.Map(t.rows[1:], func(texts []string) gomponents.Node { return row(html.Td, texts) }))
 }
 
 func (c chart) draw() gomponents.Node {
@@ -96,6 +111,11 @@ func (c chart) draw() gomponents.Node {
 		add("rect", "", "x", fault.X, "width", fault.Width, "height", plotHeight)
 		add("text", fault.Name, "x", fault.X, "y", -8)
 	}
+	if c.Stacked {
+		for i, l := range slices.Backward(c.Lines) {
+			add("polygon", "", "class", fmt.Sprint("line", i), "points", fmt.Sprintf("0,%d %s%d,%d", plotHeight, l.Points, plotWidth, plotHeight))
+		}
+	}
 	for _, t := range c.YTicks {
 		add("line", "", "x2", plotWidth, "y1", t.At, "y2", t.At)
 		add("text", t.Label, "x", -8, "y", t.At, "dy", 4, "text-anchor", "end")
@@ -106,8 +126,12 @@ func (c chart) draw() gomponents.Node {
 	}
 	for i, l := range c.Lines {
 		class := fmt.Sprint("line", i)
-		heading = append(heading, html.Span(html.Class(class), gomponents.Text("— "+l.Name)))
-		add("polyline", "", "class", class, "points", l.Points)
+		key := "■ "
+		if !c.Stacked {
+			key = "— "
+			add("polyline", "", "class", class, "points", l.Points)
+		}
+		heading = append(heading, html.Span(html.Class(class), gomponents.Text(key+l.Name)))
 	}
 	return gomponents.Group{html.H2(heading), html.SVG(plot)}
 }

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -203,10 +204,18 @@ func kinds[Rule ~string](counts map[Rule]int64) (text string) {
 
 // Print writes the result as text.
 func (r *Result) Print(out io.Writer) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	rows := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	for _, row := range r.Rows() {
-		fmt.Fprintf(table, "%s\t%s\n", row.Label, row.Text)
+		fmt.Fprintf(rows, "%s\t%s\n", row.Label, row.Text)
 	}
-	fmt.Fprintln(table, r.Verdict())
-	return table.Flush()
+	err := rows.Flush()
+	tables := r.Fleet.timeSpent().tables(r.WriteGap)
+	for _, table := range tables {
+		err = errors.Join(err, table.print(out))
+	}
+	if len(tables) > 0 {
+		fmt.Fprintln(out)
+	}
+	_, last := fmt.Fprintln(out, r.Verdict())
+	return errors.Join(err, last)
 }

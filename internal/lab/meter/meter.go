@@ -18,11 +18,19 @@ import (
 
 // Use is a machine's running totals, or the difference of two. Processor time is in seconds.
 type Use struct {
+	// Cores is all the time that there was, and DiskWait the idle part in which a core's task waited for a disk.
+	Cores    float64 `json:"cores"`
+	DiskWait float64 `json:"disk_wait"`
 	// Busy is all the time that was not idle. Stolen is the part of it that a hypervisor withheld.
 	Busy   float64 `json:"busy"`
 	Stolen float64 `json:"stolen"`
 	Nodes  float64 `json:"nodes"`
 	Load   float64 `json:"load"`
+	// NodesQueued and LoadQueued are how long their threads waited for a core, and DiskStalled how long any waited for a disk.
+	// They are zero if the kernel does not count that.
+	NodesQueued float64 `json:"nodes_queued"`
+	LoadQueued  float64 `json:"load_queued"`
+	DiskStalled float64 `json:"disk_stalled"`
 
 	PacketsIn  float64 `json:"packets_in"`
 	PacketsOut float64 `json:"packets_out"`
@@ -52,7 +60,10 @@ func (u Use) Max(other Use) Use {
 }
 
 func (u *Use) fields() []*float64 {
-	return []*float64{&u.Busy, &u.Stolen, &u.Nodes, &u.Load, &u.PacketsIn, &u.PacketsOut, &u.BytesIn, &u.BytesOut, &u.Datagrams, &u.Resent, &u.DiskWrites}
+	return []*float64{
+		&u.Cores, &u.DiskWait, &u.Busy, &u.Stolen, &u.Nodes, &u.Load, &u.NodesQueued, &u.LoadQueued, &u.DiskStalled,
+		&u.PacketsIn, &u.PacketsOut, &u.BytesIn, &u.BytesOut, &u.Datagrams, &u.Resent, &u.DiskWrites,
+	}
 }
 
 // Reading is the totals at one time.
@@ -113,9 +124,11 @@ func (m *Meter) Read() (Reading, error) {
 	snmp, snmpErr := self.Snmp()
 	device := devices[m.device]
 	// Idle time is measured, but the other kinds are sampled at the kernel's ticks.
-	busy := now.Sub(m.began).Seconds()*float64(len(stat.CPU)) - stat.CPUTotal.Idle - stat.CPUTotal.Iowait
+	cores := now.Sub(m.began).Seconds() * float64(len(stat.CPU))
+	busy := cores - stat.CPUTotal.Idle - stat.CPUTotal.Iowait
 	return Reading{history.At(now), Use{
-		Busy: busy, Stolen: stat.CPUTotal.Steal, Nodes: ProcessorTime(m.Nodes), Load: ProcessorTime(m.Load),
+		Cores: cores, DiskWait: stat.CPUTotal.Iowait, Busy: busy, Stolen: stat.CPUTotal.Steal, Nodes: ProcessorTime(m.Nodes), Load: ProcessorTime(m.Load),
+		NodesQueued: queued(m.Nodes), LoadQueued: queued(m.Load), DiskStalled: diskStalled(proc),
 		PacketsIn: float64(device.RxPackets), PacketsOut: float64(device.TxPackets),
 		BytesIn: float64(device.RxBytes), BytesOut: float64(device.TxBytes),
 		Datagrams: *cmp.Or(snmp.Udp.OutDatagrams, new(float64)), Resent: *cmp.Or(snmp.RetransSegs, new(float64)),
@@ -149,6 +162,26 @@ func ProcessorTime(pids []int) (seconds float64) {
 		seconds += stat.CPUTime()
 	}
 	return seconds
+}
+
+// queued adds up how long the threads of some processes have waited for a core.
+func queued(pids []int) (seconds float64) {
+	for _, pid := range pids {
+		threads, _ := procfs.AllThreads(pid)
+		for _, thread := range threads {
+			stat, _ := thread.Schedstat()
+			seconds += float64(stat.WaitingNanoseconds) / 1e9
+		}
+	}
+	return seconds
+}
+
+func diskStalled(proc procfs.FS) (seconds float64) {
+	pressure, err := proc.PSIStatsForResource("io")
+	if err != nil || pressure.Some == nil {
+		return 0
+	}
+	return float64(pressure.Some.Total) / 1e6
 }
 
 // diskWrites is zero for a file system that has no block device.
