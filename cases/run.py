@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,14 +19,18 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 CORES_PER_LANE = 4
 CASE_SECONDS = 420
-PASSED, FAILED, NO_VERDICT, CRASHED = 0, 1, 2, 3
+PASSED, FAILED, NO_VERDICT, CRASHED, BROKE_OFF = range(5)
+VERDICTS = ("passes", "fails", "no verdict", "crashes", "breaks off")
 # Go prints this as a program panics, or meets a fatal error of the runtime.
 CRASH = re.compile(rb"^(?:panic|fatal error): .*(?:\n.*){0,20}", re.MULTILINE)
 # A set-up that failed says nothing about the product. It is tried again, with its cores to itself.
 CASES_PER_LANE = (2, 1, 1)
-# Each commit is checked by all of this area, the known issues, and so many of the other cases.
+# A known issue that is not listed as rare must show in so many runs.
+TRIES_TO_SHOW = 5
+# CI runs all of this area, and so many of the other cases of the last release.
 MAIN_AREA, SHARE = "failover", 40
-# These fill their cores on purpose, so they run only when they are named, and alone.
+LAST_RELEASE = "1cd84bd9"
+# These fill their cores on purpose, so they run alone, and only if they are named or CI must run them.
 ALONE = ("overload", "density")
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
@@ -35,10 +40,22 @@ class Result:
     code: int
     output: str
 
+    @property
+    def figure(self) -> str:
+        return self.output.strip().rpartition("\n")[2]
+
+
+def entries(text: str) -> list[str]:
+    lines = (line.strip() for line in text.splitlines())
+    return [line for line in lines if line and not line.startswith("#")]
+
 
 def listed(file: str) -> list[str]:
-    lines = (line.strip() for line in (HERE / file).read_text("utf-8-sig").splitlines())
-    return [line for line in lines if line and not line.startswith("#")]
+    return entries((HERE / file).read_text("utf-8-sig"))
+
+
+def area_of(case: str) -> str:
+    return case.partition("/")[0]
 
 
 def every_case() -> list[str]:
@@ -46,13 +63,27 @@ def every_case() -> list[str]:
     return sorted(str(path.relative_to(HERE)) for path in files if path.parent.name != "lib")
 
 
-def share_of(commit: str, cases: list[str], known: list[str]) -> list[str]:
-    """Choose the cases that check a commit. The same commit always gets the same."""
-    name = subprocess.run(["git", "rev-parse", commit], cwd=HERE, check=True, stdout=subprocess.PIPE).stdout
-    always = [case for case in cases if case in known or case.partition("/")[0] == MAIN_AREA]
-    others = [case for case in cases if case not in always]
-    # The longest cases are among the others, so those start first.
-    return sorted(random.Random(name).sample(others, min(SHARE, len(others)))) + always
+def git(*arguments: str) -> str:
+    return subprocess.run(["git", *arguments], cwd=HERE, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def draw(release: str) -> list[str]:
+    """Choose a release's share of its own cases. No later commit changes it, so none can drop a failure."""
+    rows = (row.split(maxsplit=3) for row in git("ls-tree", "-r", release).splitlines())
+    cases = sorted(name for mode, _, _, name in rows if mode == "100755" and name.count("/") == 1)
+    known = entries(git("show", f"{release}:./known-issues.txt"))
+    others = [case for case in cases if case not in known and area_of(case) not in (MAIN_AREA, *ALONE, "lib")]
+    chance = random.Random(git("rev-parse", release).encode())
+    return sorted(chance.sample(others, min(SHARE, len(others)))) + known
+
+
+def share_of(release: str, cases: list[str], known: list[str]) -> list[str]:
+    """Choose the cases that check each commit after a release."""
+    changed = git("diff", "--name-only", "--relative", release).splitlines()
+    changed += git("ls-files", "--others").splitlines()
+    main_area = [case for case in cases if area_of(case) == MAIN_AREA]
+    # The main area has no very long case, so it comes last.
+    return [case for case in dict.fromkeys(draw(release) + known + changed + main_area) if case in cases]
 
 
 def play(argv: list[str]) -> None:
@@ -63,7 +94,7 @@ def play(argv: list[str]) -> None:
         runpy.run_path(argv[0], run_name="__main__")
     except Exception as error:
         sys.excepthook(type(error), error, error.__traceback__)
-        sys.exit(NO_VERDICT)
+        sys.exit(BROKE_OFF)
 
 
 def crash_in(folder: str) -> str:
@@ -74,6 +105,14 @@ def crash_in(folder: str) -> str:
             trace = found[0].decode(errors="replace")
             return f"{trace}\n{log.name}: {trace.splitlines()[0]}\n"
     return ""
+
+
+def fault_missed(case: str, figure: str) -> bool:
+    """Tell whether a case that ended after a fault says that the fault it is about never came."""
+    why = figure.removeprefix("after a fault: ")
+    return why != figure and any(
+        re.search(reason, f"{case}: {why}") for reason in listed("missed-faults.txt")
+    )
 
 
 def isolate(argv: list[str], under: list[str], capture: bool) -> Result:
@@ -95,40 +134,71 @@ def isolate(argv: list[str], under: list[str], capture: bool) -> Result:
             errors="replace",
         )
         crash = crash_in(scratch)
-        code = done.returncode if done.returncode in (PASSED, FAILED) else NO_VERDICT
-        return Result(CRASHED if crash else code, (done.stdout or "") + crash)
+        if crash:
+            return Result(CRASHED, (done.stdout or "") + crash)
+        code = done.returncode if done.returncode in (PASSED, FAILED, NO_VERDICT) else BROKE_OFF
+        result = Result(code, done.stdout or "")
+        if done.returncode == BROKE_OFF and fault_missed(case, result.figure):
+            result.code = NO_VERDICT
+        return result
 
 
-def run_all(cases: list[str], arguments: list[str], per_lane: int, at_once: int | None) -> dict[str, Result]:
+def run_all(
+    cases: list[str], arguments: list[str], must_show: dict[str, int], per_lane: int, at_once: int | None
+) -> dict[str, Result]:
     cores = sorted(os.sched_getaffinity(0))
     lanes: queue.Queue[str] = queue.Queue()
     for first in ([*range(0, max(1, len(cores) - CORES_PER_LANE + 1), CORES_PER_LANE)] * per_lane)[:at_once]:
         lanes.put(",".join(map(str, cores[first : first + CORES_PER_LANE])))
 
-    def run(case: str) -> Result:
+    def once(case: str) -> Result:
         lane = lanes.get()
         began = time.monotonic()
         limits = ["timeout", "-s", "KILL", str(CASE_SECONDS), "taskset", "-c", lane]
         result = isolate([str(HERE / case), *arguments], limits, capture=True)
         lanes.put(lane)
-        figure = result.output.strip().rpartition("\n")[2]
-        verdict = ("passes", "fails", "no verdict", "crashes")[result.code]
-        print(f"{verdict:10} {time.monotonic() - began:3.0f} s  {case}: {figure[:200]}", flush=True)
+        took = time.monotonic() - began
+        print(f"{VERDICTS[result.code]:10} {took:3.0f} s  {case}: {result.figure[:200]}", flush=True)
         return result
+
+    def run(case: str) -> Result:
+        return until_it_shows(lambda: once(case), must_show.get(case, 1))
 
     with ThreadPoolExecutor(lanes.qsize()) as pool:
         return dict(zip(cases, pool.map(run, cases), strict=True))
 
 
-def report(results: dict[str, Result], expected_to_fail: list[str]) -> bool:
-    """Return whether all is as expected. A known issue may pass, since some are races."""
-    passed = [case for case, result in results.items() if result.code == PASSED]
+def until_it_shows(once: Callable[[], Result], tries: int) -> Result:
+    """Repeat a known issue's case while it passes."""
+    for _ in range(tries):
+        if (result := once()).code != PASSED:
+            break
+    return result
+
+
+def run_to_a_verdict(
+    cases: list[str], arguments: list[str], must_show: dict[str, int], at_once: int | None
+) -> dict[str, Result]:
+    results: dict[str, Result] = {}
+    for per_lane in CASES_PER_LANE:
+        results |= run_all(cases, arguments, must_show, per_lane, at_once)
+        cases = [case for case in cases if results[case].code == NO_VERDICT]
+    return results
+
+
+def report(results: dict[str, Result], expected_to_fail: list[str], must_show: dict[str, int]) -> bool:
+    """Return whether all is as expected."""
+    passed = [case for case, result in results.items() if result.code == PASSED and case not in must_show]
     known = [case for case, result in results.items() if result.code == FAILED and case in expected_to_fail]
     wrong = [case for case in results if case not in passed + known]
     for case in wrong:
         print(f"--- {case}\n{results[case].output[-4000:]}")
+        if results[case].code == PASSED:
+            print(
+                f"FAILED to show in {must_show[case]} runs: {case}. If it is fixed, unlist the known issue."
+            )
     if lucky := [case for case in passed if case in expected_to_fail]:
-        print("Known issues that did not show this time:", *lucky)
+        print("Rare issues that did not show this time:", *lucky)
     print(f"cases: {len(passed)} pass, {len(known)} fail as expected, {len(wrong)} do neither", *wrong)
     return not wrong
 
@@ -137,35 +207,46 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="cases, as AREA/NAME, or areas; by default all")
     parser.add_argument("--known-issues", action="store_true", help="only those that are expected to fail")
-    parser.add_argument("--share-of", metavar="COMMIT", help="only those that CI runs for this commit")
+    parser.add_argument(
+        "--tries", type=int, metavar="COUNT", help="even rare issues must show in so many runs"
+    )
+    parser.add_argument("--share", action="store_true", help="only those that CI runs")
+    parser.add_argument("--list", action="store_true", help="print the cases, and run none")
     parser.add_argument("--at-once", type=int, metavar="COUNT", help="by default one for every two cores")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
     args = parser.parse_args()
-    if args.at_once is not None and args.at_once < 1:
-        parser.error("--at-once must be 1 or more")
+    if any(count is not None and count < 1 for count in (args.at_once, args.tries)):
+        parser.error("--at-once and --tries must be 1 or more")
     os.chdir(HERE.parent)
     cases, known = every_case(), listed("known-issues.txt")
-    for name in args.names + known + listed("silent-deaths.txt"):
-        if not any(name in (case, case.partition("/")[0]) for case in cases):
+    for name in args.names + known + listed("silent-deaths.txt") + listed("rare-issues.txt"):
+        if not any(name in (case, area_of(case)) for case in cases):
             parser.error(f"{name} is no case or area")
     if args.names:
-        cases = [case for case in cases if case in args.names or case.partition("/")[0] in args.names]
-    if any(case.partition("/")[0] not in ALONE for case in cases):
-        cases = [case for case in cases if case.partition("/")[0] not in ALONE]
+        cases = [case for case in cases if case in args.names or area_of(case) in args.names]
+    elif not args.share and not args.known_issues:
+        cases = [case for case in cases if area_of(case) not in ALONE]
     if args.known_issues:
         cases = [case for case in cases if case in known]
-    if args.share_of:
-        cases = share_of(args.share_of, cases, known)
+    if args.share:
+        cases = share_of(LAST_RELEASE, cases, known)
+    if args.list:
+        print(*cases, sep="\n")
+        return 0
 
-    results: dict[str, Result] = {}
+    expected_to_fail = [] if args.control else known
+    excused = [] if args.tries else listed("rare-issues.txt")
+    must_show = {case: args.tries or TRIES_TO_SHOW for case in expected_to_fail if case not in excused}
+    alone = [case for case in cases if area_of(case) in ALONE]
+    together = [case for case in cases if case not in alone]
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)
-        binary = f"{folder}/kestrel"
-        subprocess.run(["go", "build", "-o", binary, "./cmd/kestrel"], check=True)
-        for per_lane in CASES_PER_LANE:
-            results |= run_all(cases, [binary] + ["control"] * args.control, per_lane, args.at_once)
-            cases = [case for case in cases if results[case].code == NO_VERDICT]
-    return 0 if report(results, [] if args.control else known) else 1
+        os.environ["CASE_PROGRAMS"] = folder
+        subprocess.run(["go", "build", "-o", f"{folder}/kestrel", "./cmd/kestrel"], check=True)
+        arguments = [f"{folder}/kestrel"] + ["control"] * args.control
+        results = run_to_a_verdict(together, arguments, must_show, args.at_once)
+        results |= run_to_a_verdict(alone, arguments, must_show, at_once=1)
+    return 0 if report(results, expected_to_fail, must_show) else 1
 
 
 if __name__ == "__main__":

@@ -5,12 +5,16 @@ start it. So its processes, mounts and firewall always end with it, and its fold
 """
 
 import atexit
+import fcntl
 import functools
+import hashlib
 import os
+import re
 import shutil
 import subprocess as sp
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from collections.abc import Callable, Iterable
@@ -29,6 +33,11 @@ CHECKOUT = os.getcwd()
 DIR = tempfile.mkdtemp(prefix="case-")
 BEGAN = now()
 children: list[sp.Popen[Any]] = []
+# Only the first of these lets the runner try again.
+NOT_SET_UP, BROKE_OFF = 2, 4
+# Commands that drop packets, narrow or unplug a link, or tamper with system calls.
+FAULTY_COMMAND = re.compile(r"\bnft\b.*\b(drop|reject)\b|\btc qdisc\b|\blink set \S+ down\b|\binject=", re.S)
+_faulted = False
 
 
 @dataclass
@@ -73,18 +82,35 @@ def _end(code: int, text: object, at_once: bool) -> NoReturn:
     sys.exit(code)
 
 
+def _note_command(command: str) -> None:
+    global _faulted
+    _faulted = _faulted or bool(FAULTY_COMMAND.search(command))
+
+
+def _note_fault(event: str, arguments: tuple[Any, ...]) -> None:
+    """Python reports each signal that a case sends and each command that it starts."""
+    global _faulted
+    if event in ("os.kill", "os.killpg") and arguments[1] != 0:
+        _faulted = True
+    elif event == "subprocess.Popen":
+        _note_command(" ".join(map(str, arguments[1])))
+
+
 def _crashed(*error: Any) -> None:
     traceback.print_exception(*error)
-    _end(2, f"set-up failed: {error[1]!r}", at_once=True)
+    _end(BROKE_OFF, f"raised {error[1]!r}", at_once=True)
 
 
 sys.excepthook = _crashed
+sys.addaudithook(_note_fault)
 
 
 def need(holds: Found | None, why: object) -> Found:
     """Return what holds, or end the case without a verdict."""
+    if not holds and _faulted:
+        _end(BROKE_OFF, f"after a fault: {why}", _area.ends_at_once)
     if not holds:
-        _end(2, f"set-up failed: {why}", _area.ends_at_once)
+        _end(NOT_SET_UP, f"set-up failed: {why}", _area.ends_at_once)
     return holds
 
 
@@ -106,6 +132,7 @@ def until(holds: Callable[[], Found], seconds: float, step: float | None = None)
 
 def sh(command: str, inside: Iterable[str] = (), text: str | None = None) -> None:
     sp.run([*inside, "sh", "-ec", command], check=True, stdout=sp.DEVNULL, input=text, text=True)
+    _note_command(f"{command} {text}")
 
 
 def spawn(argv: Iterable[object], **options: Any) -> sp.Popen[Any]:
@@ -115,8 +142,19 @@ def spawn(argv: Iterable[object], **options: Any) -> sp.Popen[Any]:
 
 
 def _go_build(tree: str, program: str, *arguments: str) -> str:
-    made = sp.run(["go", "build", "-C", tree, "-o", program, *arguments], capture_output=True, text=True)
-    need(made.returncode == 0, "go build: " + made.stderr[-2000:])
+    """Link a program once for all the cases of a run, and give this one a copy."""
+    recipe = hashlib.sha256(repr((tree.removeprefix(DIR), arguments)).encode()).hexdigest()
+    linked = f"{os.environ.get('CASE_PROGRAMS', DIR)}/{recipe}.bin"
+    with open(linked + ".lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not os.path.exists(linked):
+            command = ["go", "build", "-C", tree, "-o", linked + ".new.bin", *arguments]
+            made = sp.run(command, capture_output=True, text=True)
+            need(made.returncode == 0, "go build: " + made.stderr[-2000:])
+            os.rename(linked + ".new.bin", linked)
+    os.makedirs(os.path.dirname(program), exist_ok=True)
+    # An earlier copy may be running.
+    os.replace(shutil.copy(linked, f"{program}.{threading.get_ident()}"), program)
     return program
 
 
@@ -128,8 +166,8 @@ def build(*names: str, tree: str = CHECKOUT) -> str:
     return _go_build(tree, program, *(f"{folder}/{name}.go" for name in names))
 
 
-def build_package(package: str) -> str:
-    return _go_build(CHECKOUT, f"{DIR}/bin/{os.path.basename(package)}", package)
+def build_package(package: str, name: str = "") -> str:
+    return _go_build(CHECKOUT, f"{DIR}/bin/{name or os.path.basename(package)}", package)
 
 
 @functools.cache
