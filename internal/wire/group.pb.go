@@ -2588,7 +2588,9 @@ type SnapshotRequest struct {
 	// The chunk starts at this key.
 	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// If set, asks for a chunk smaller than usual.
-	Bytes         uint32 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint32 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// If set, chunks that have been sent are not sent again, and so many bytes from this key on may be on their way.
+	Ahead         uint32 `protobuf:"varint,230,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2640,6 +2642,13 @@ func (x *SnapshotRequest) GetFrom() []byte {
 func (x *SnapshotRequest) GetBytes() uint32 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetAhead() uint32 {
+	if x != nil {
+		return x.Ahead
 	}
 	return 0
 }
@@ -4309,11 +4318,12 @@ const file_wire_group_proto_rawDesc = "" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x12)\n" +
 	"\x05trust\x18\x04 \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\x06R\x04kept\"O\n" +
+	"\x04kept\x18\x05 \x01(\x06R\x04kept\"f\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"\xb1\x01\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x15\n" +
+	"\x05ahead\x18\xe6\x01 \x01(\rR\x05ahead\"\xb1\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +

@@ -68,7 +68,7 @@ func (r *Replica) credit() int {
 	if r.tooBusyFor(largeCommandBytes + 1) {
 		return 0
 	}
-	return min(r.streams.budget.At(r.now, r.steering.quorumRoundTrip), r.ownRoom(), max(r.quorumRoom(), largeCommandBytes))
+	return min(r.streams.budget.At(r.now, r.steering.quorumRoundTrip), r.ownRoom(), max(r.quorumRoom(), largeCommandBytes), r.creditToKeepUp())
 }
 
 // firstCredit is how many bytes of first writes each of so many nodes may have in flight. It is never zero, which names none.

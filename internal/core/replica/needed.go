@@ -83,11 +83,12 @@ func (r *Replica) putsOffCopy(p *peer, request *wire.SnapshotRequest) bool {
 }
 
 // logToKeep is the index after which the disk should keep the log beyond a checkpoint, or the greatest if it should not. It does so
-// for a peer that copies the state or is a whole checkpoint behind, in at most half of the room that it has to spare.
+// for a peer that copies the state, is a whole checkpoint behind or may soon need more than the memory keeps, in at most half
+// of the room that it has to spare.
 func (r *Replica) logToKeep() uint64 {
 	_, awaited := r.logNeeded()
 	copied := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.Heartbeat.GetCopyIndex() == awaited })
-	if awaited > r.table.saved.Index && !copied || awaited < r.log.KeptAfter() {
+	if awaited > r.table.saved.Index && !copied && !r.outgrowsMemory(awaited) || awaited < r.log.KeptAfter() {
 		return math.MaxUint64
 	}
 	padded := 0
@@ -98,4 +99,11 @@ func (r *Replica) logToKeep() uint64 {
 		return math.MaxUint64
 	}
 	return awaited
+}
+
+// outgrowsMemory reports whether a leader's log after an index is a good part of the least that it keeps in memory.
+// On a node of 256 MB that is under a second of heavy writes, and a follower that fell further behind would need a snapshot.
+func (r *Replica) outgrowsMemory(index uint64) bool {
+	bytes, _ := r.appliedAfter(index)
+	return bytes > r.footprint.Log/3/4
 }

@@ -57,6 +57,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		sender.AppendAnswered()
 		sender.appends.Answered(message)
+		sender.following.answered(message, r.now)
 	case raftpb.MsgSnap:
 		r.startFetch(from, message)
 		return

@@ -20,7 +20,7 @@ const maxViews = 8
 // A copy's first chunk is small, since nothing is known of the link.
 const firstChunkBytes, leastChunkBytes = 64 << 10, 4 << 10
 
-// snapshots copies the state between replicas. The receiver pulls one chunk while it writes the
+// snapshots copies the state between replicas. The receiver pulls some chunks while it writes the
 // last into the next generation on its disk, so memory stays bounded and its old state stays whole until the
 // one write that switches generations.
 type snapshots struct {
@@ -38,6 +38,7 @@ type openView struct {
 	// reader is the replica that copies the view, and empty for a backup.
 	reader string
 	usedAt time.Duration
+	sent   []sentChunk
 }
 
 type fetch struct {
@@ -51,10 +52,24 @@ type fetch struct {
 	// writing is set while a chunk is on its way to the disk, staged from the last chunk on, and
 	// installing once Raft has accepted the snapshot.
 	writing, staged, installing bool
-	// early is the next chunk, if it came before the last was written.
-	early *wire.SnapshotChunk
+	// early has the next chunks, if they came before the last was written.
+	early []*wire.SnapshotChunk
+	taken []takenChunk
+	// waiting describes a staged copy that Raft cannot be offered until a leader is known.
+	waiting *wire.Checkpoint
 	// orphaned says that the source has started again, and so no longer has the view.
 	orphaned bool
+}
+
+// follows reports whether a chunk is the next that the copy lacks.
+func (f *fetch) follows(chunk *wire.SnapshotChunk) bool {
+	if f.request.View != 0 && f.request.View != chunk.View {
+		return false
+	}
+	if n := len(f.early); n > 0 {
+		return len(f.early[n-1].Next) > 0 && bytes.Equal(chunk.From, f.early[n-1].Next)
+	}
+	return bytes.Equal(chunk.From, f.request.From)
 }
 
 // loseSource has a copy from a site given up at the next tick. While it seems to go on, it holds off recovery elections and other leaders' copies.
@@ -80,20 +95,12 @@ func (s *snapshots) readBy(site string) uint64 {
 	return last.Checkpoint().GetIndex()
 }
 
-// onChunkRequest answers another replica's request for a chunk, at once unless it is paced.
-func (r *Replica) onChunkRequest(from string, request *wire.SnapshotRequest) {
-	p := r.peer(from)
-	if p != nil && (!p.appends.AdmitChunk(request) || r.putsOffCopy(p, request)) {
-		return
+// view returns nil unless that view is open.
+func (s *snapshots) view(id uint64) *openView {
+	if i := slices.IndexFunc(s.views, func(view *openView) bool { return view.id == id }); i >= 0 {
+		return s.views[i]
 	}
-	chunk := r.readChunk(from, request, false)
-	if chunk == nil {
-		return
-	}
-	r.send(from, PathBulk, &wire.Envelope{SnapshotChunk: chunk})
-	if p != nil {
-		p.appends.Spend(chunk.SizeVT())
-	}
+	return nil
 }
 
 // readChunk returns nil if the view has been closed.
@@ -117,11 +124,10 @@ func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvag
 		}
 		s.views = append(s.views, opened)
 	}
-	i := slices.IndexFunc(s.views, func(view *openView) bool { return view.id == id })
-	if i < 0 {
+	view := s.view(id)
+	if view == nil {
 		return nil
 	}
-	view := s.views[i]
 	view.usedAt = r.now
 	chunk := &wire.SnapshotChunk{View: id, From: request.From, Checkpoint: view.Checkpoint()}
 	size, limit := 0, min(r.ChunkBytes, cmp.Or(int(request.Bytes), r.ChunkBytes))
@@ -168,6 +174,11 @@ func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 		return
 	}
 	current := r.snapshots.fetch
+	if current != nil && current.waiting != nil && announcement.GetTerm() >= r.identity.Term {
+		current.leader, current.term = announcement.GetFrom(), announcement.GetTerm()
+		r.offerSnapshot(current.waiting)
+		return
+	}
 	if announcement.GetTerm() < r.identity.Term || r.now < r.snapshots.diskFullUntil ||
 		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm() || r.Fetching()) {
 		return
@@ -219,15 +230,20 @@ func (r *Replica) askForChunk() {
 
 func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 	f := r.snapshots.fetch
-	if f == nil || f.staged || from != f.site || !bytes.Equal(chunk.From, f.request.From) ||
-		f.request.View != 0 && f.request.View != chunk.View ||
+	if f == nil || f.staged || from != f.site || !f.follows(chunk) ||
 		len(chunk.Keys) != len(chunk.Values) || chunk.GetCheckpoint().GetMembership() == nil || !r.reads(chunk.Checkpoint.Format) {
 		return
 	}
-	if f.writing {
-		f.early = chunk
-		return
+	if f.early = append(f.early, chunk); !f.writing {
+		r.writeChunk()
 	}
+}
+
+// writeChunk saves the first of the chunks that have come, and asks for more.
+func (r *Replica) writeChunk() {
+	f := r.snapshots.fetch
+	chunk := f.early[0]
+	f.early = slices.Delete(f.early, 0, 1)
 	// The node's other replicas need what is left of its disk.
 	if r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED {
 		r.Logger.Warn("no room for a copy of the state")
@@ -251,7 +267,7 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 	if f.staged {
 		write.Checkpoint = chunk.Checkpoint
 	} else {
-		f.request = &wire.SnapshotRequest{View: chunk.View, From: chunk.Next, Bytes: nextChunkBytes(chunk.SizeVT(), took)}
+		f.request = r.requestAfter(chunk, took)
 		f.wantedAt = r.now
 		r.askForChunk()
 	}
@@ -259,9 +275,8 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 		f.writing, f.heardAt = false, r.now
 		if f.staged {
 			r.offerSnapshot(chunk.Checkpoint)
-		} else if early := f.early; early != nil {
-			f.early = nil
-			r.onChunk(from, early)
+		} else if len(f.early) > 0 {
+			r.writeChunk()
 		}
 	})
 }
@@ -274,12 +289,31 @@ func (r *Replica) offerSnapshot(checkpoint *wire.Checkpoint) {
 	if r.role == raft.StateFollower && r.leader != 0 && r.identity.Term > f.term {
 		f.leader, f.term = r.leader, r.identity.Term
 	}
+	if f.waiting = nil; f.term < r.identity.Term && r.role != raft.StateLeader {
+		// Raft would ignore it in the name of a former leader.
+		f.waiting = checkpoint
+		return
+	}
 	r.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &f.leader, To: new(r.identity.Replica), Term: &f.term,
 		Snapshot: raftSnapshot(checkpoint),
 	})
 	r.drain()
 	if !f.installing {
+		r.abandonFetch()
+	}
+}
+
+// reviewStaged offers a finished copy again. It holds up checkpoints and recovery elections, so it stays only while an
+// ordinary election is likely to bring a leader.
+func (r *Replica) reviewStaged() {
+	f := r.snapshots.fetch
+	if f == nil || f.waiting == nil {
+		return
+	}
+	r.offerSnapshot(f.waiting)
+	electing := slices.ContainsFunc(r.peers, r.offers) && r.now-f.heardAt < snapshotPatience
+	if f.waiting != nil && !electing {
 		r.abandonFetch()
 	}
 }
@@ -294,6 +328,7 @@ func (r *Replica) finishInstall() {
 
 func (r *Replica) tickSnapshots() {
 	r.closeViews(r.now - snapshotPatience)
+	r.reviewStaged()
 	if f := r.snapshots.fetch; f != nil && !f.writing && !f.staged {
 		if s := &r.snapshots; f.orphaned {
 			r.abandonFetch()
@@ -305,7 +340,7 @@ func (r *Replica) tickSnapshots() {
 			r.abandonFetch()
 		} else if r.now-f.askedAt > chunkRetry+2*s.slowness {
 			// The first answer may only be slow, and the next chunk would wait behind the second.
-			f.request.Bytes = leastChunkBytes
+			f.request.Bytes, f.request.Ahead = leastChunkBytes, 0
 			r.askForChunk()
 		}
 	}

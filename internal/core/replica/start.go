@@ -21,6 +21,7 @@ import (
 func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes)
+	config.CopiedChunks = cmp.Or(config.CopiedChunks, maxInflightBytes/config.ChunkBytes)
 	config.KeptLogBytes = cmp.Or(config.KeptLogBytes, defaultKeptLogBytes)
 	config.InflightBytes = max(min(cmp.Or(config.InflightBytes, maxInflightBytes), maxInflightBytes), replication.MaxAppendBytes)
 	if config.Allow == nil {

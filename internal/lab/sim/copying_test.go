@@ -119,3 +119,21 @@ func TestAVoterCopiesTheStateOnceWhoeverLeads(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyKeepsManyChunksOnTheirWay(t *testing.T) {
+	copyWith := func(chunks int, loss float64) (took time.Duration) {
+		fleet := plainShape()
+		fleet.copiedChunks = chunks
+		scriptIn(t, fleet, 1, func(s scene) {
+			s.lagBehind(s.byName["D1"])
+			s.await(10*time.Second, "part of a copy", func() bool { return s.staged("D1") > 0 })
+			if s.loss = loss; loss > 0 {
+				s.network.breakStreams(s.byName["D1"])
+			}
+			took = s.await(time.Minute, "the copy", func() bool { return s.counts.Snapshots > 0 })
+		})
+		return took
+	}
+	require.Less(t, copyWith(0, 0), copyWith(1, 0)/5)
+	require.Less(t, copyWith(0, mildLoss), 8*time.Second, "a lost chunk is asked for again")
+}

@@ -58,7 +58,8 @@ func (s *site) startMember(number int) {
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
 		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, KeptLogBytes: w.keptLogBytes, Tombstone: s.tombstones[number],
 		Committed: m.committed, WallTime: s.wallTime, Exposures: s.exposures(), TTL: w.sessionTTL, CompareEvery: w.compareEvery,
-		Drained: func(site string) bool { return w.byName[site].drained },
+		CopiedChunks: w.copiedChunks,
+		Drained:      func(site string) bool { return w.byName[site].drained },
 	})
 	if err != nil {
 		w.fail(diskLoads, "%v: %v", m, err)

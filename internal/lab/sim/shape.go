@@ -52,6 +52,8 @@ type shape struct {
 	ttls                                      []time.Duration
 	// compareEvery, if set, has the groups compare their replicas' states.
 	compareEvery time.Duration
+	// copiedChunks, if set, slows a snapshot down, so that a scene has time to act during one.
+	copiedChunks int
 	// steadySyncs makes every sync take the whole syncTime.
 	steadySyncs bool
 	// near puts the regions 10 to 50 ms apart. fleetTTL is the topology's setting.
@@ -64,7 +66,7 @@ func plainShape() shape {
 	return shape{
 		regions: 5, sitesPerRegion: 2, voters: 5, thinkTime: 300 * time.Millisecond,
 		jitter: 2 * time.Millisecond, syncTime: 2 * time.Millisecond, maxDrift: saneDrift,
-		checkpointBytes: 4 << 10, chunkBytes: 512, ttls: []time.Duration{limits.DefaultTTL},
+		checkpointBytes: 4 << 10, chunkBytes: 512, copiedChunks: 1, ttls: []time.Duration{limits.DefaultTTL},
 	}
 }
 

@@ -60,7 +60,8 @@ func (o *Outbox) PlanCatchUp(c Conditions) {
 	o.paced = c.Lags && c.Quorate && competes && now-o.keptUpAt < pacedFor
 }
 
-func (o *Outbox) paces() bool { return o.paced && o.sender.source.Leads() }
+// Paced reports whether the peer gets its log no faster than its pace.
+func (o *Outbox) Paced() bool { return o.paced && o.sender.source.Leads() }
 
 // pace is in bytes a second.
 func (o *Outbox) pace() int {
@@ -105,7 +106,7 @@ func (o *Outbox) sendBacklog() {
 // AdmitChunk reports whether the peer's request for a chunk may be answered now, and if not keeps it. It may lower the size.
 func (o *Outbox) AdmitChunk(request *wire.SnapshotRequest) bool {
 	o.wanted = nil
-	if !o.paces() {
+	if !o.Paced() {
 		return true
 	}
 	if o.sender.now < o.nextPieceAt {

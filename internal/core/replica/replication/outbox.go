@@ -74,7 +74,7 @@ func (o *Outbox) Add(message *raftpb.Message) {
 		o.entriesSince = o.sender.now
 	}
 	o.bytes += entryBytes(message)
-	waits := o.bytes >= BatchBytes && (o.paces() || o.backedUp())
+	waits := o.bytes >= BatchBytes && (o.Paced() || o.backedUp())
 	o.urgent = o.urgent || message.GetType() != raftpb.MsgApp
 	if n := len(o.messages); n == 0 || waits || !merge(o.messages[n-1], message) {
 		o.messages = append(o.messages, message)
@@ -121,7 +121,7 @@ func (o *Outbox) Discard() { o.queue = queue{} }
 
 // Flush sends what is due, and returns when the rest will be. dueAt says when a batch that is not full should leave.
 func (o *Outbox) Flush(dueAt func(Batch) time.Duration) time.Duration {
-	if o.paces() {
+	if o.Paced() {
 		return o.sendPaced()
 	}
 	o.sendBacklog()
