@@ -78,9 +78,11 @@ func readProgress(fd uintptr) Progress {
 	return Progress{
 		Acknowledged: int64(info.Bytes_acked), Received: int64(info.Bytes_received),
 		Waits: info.Unacked > 0 || info.Notsent_bytes > 0, HasGap: info.Sacked > 0,
-		AnswerTime: time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond,
-		Written:    int64(info.Bytes_sent-info.Bytes_retrans) + int64(info.Notsent_bytes),
-		Packets:    info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups,
+		InFlight: info.Unacked > 0, Probing: info.Probes > 0, PeerWindow: int64(info.Snd_wnd),
+		SinceAnswer: time.Duration(info.Last_ack_recv) * time.Millisecond,
+		AnswerTime:  time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond,
+		Written:     int64(info.Bytes_sent-info.Bytes_retrans) + int64(info.Notsent_bytes),
+		Packets:     info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups,
 		Repairing: info.Ca_state != 0, TimedOut: info.Retransmits > 0,
 		Window: int(info.Snd_cwnd) * int(info.Snd_mss), LeastRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}

@@ -12,6 +12,12 @@ type Progress struct {
 	Acknowledged, Received int64
 	// Waits says that some have yet to arrive at the peer, and HasGap that something beyond them has.
 	Waits, HasGap bool
+	// InFlight says that some of those have been sent. Probing says that none can be, and that a question about the peer's window is unanswered.
+	InFlight, Probing bool
+	// PeerWindow is how many bytes the peer has room for beyond those that have arrived. Before Linux 5.4 it is zero.
+	PeerWindow int64
+	// SinceAnswer is how long ago the peer's machine last sent anything.
+	SinceAnswer time.Duration
 	// AnswerTime is how long an acknowledgement may take, by the recent round trips.
 	AnswerTime time.Duration
 	// Written is how many bytes the kernel has been given to send.

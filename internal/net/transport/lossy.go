@@ -70,5 +70,7 @@ func (s *stream) watch(now time.Time) error {
 		t.lossyAt.Store(new(now))
 		s.allowCopies()
 	}
-	return s.gap.check(s.socket.TCPConn, seen, now)
+	err := s.gap.check(s.socket.TCPConn, seen, now)
+	s.allowExtra(s.gap.extra)
+	return err
 }

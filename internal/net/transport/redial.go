@@ -30,12 +30,12 @@ func (l *link) needsDial() bool {
 
 func (l *link) dialLoop() {
 	for {
-		needed, idle := l.awaitDial()
-		if !needed {
+		plan, due := l.awaitDial()
+		if !due {
 			return
 		}
 		err := l.dial()
-		if idle {
+		if plan.idle {
 			<-l.transport.idleDials
 		}
 		l.dialled(err)
@@ -49,44 +49,80 @@ func (l *link) dialLoop() {
 	}
 }
 
-// awaitDial returns when a dial is due or needed no more. One that is idle has then taken a place in idleDials.
-func (l *link) awaitDial() (needed, idle bool) {
+// dialPlan is how a link's next dial stands.
+type dialPlan struct {
+	// wait is how long it must be put off, whatever the budget.
+	wait time.Duration
+	// idle says that no message waits for it.
+	idle    bool
+	units   int
+	leaving reserve
+}
+
+// planDial reports whether a dial is needed at all. The caller holds the lock.
+func (l *link) planDial() (plan dialPlan, wanted bool) {
+	plan = dialPlan{wait: time.Until(l.nextDial), units: connectUnits}
+	// A voter learns of another's crash by dialling it.
+	plan.idle = len(l.waiting) == 0 && l.lane != LaneLog && (l.lane != LaneDatagram || !l.peer.keys.stale)
+	if l.failing {
+		// It will likely find nobody again, and pays for a handshake only if it comes to one.
+		plan.units -= handshakeUnits
+	}
+	if l.failing && len(l.waiting) == 0 {
+		plan.wait = max(plan.wait, time.Until(l.nextIdleDial))
+	}
+	switch {
+	case plan.idle && l.warming == 0:
+		plan.leaving = forLater
+	case l.lane == LaneSearch:
+		plan.leaving = forSearch
+	}
+	return plan, l.needsDial() && l.transport.ctx.Err() == nil
+}
+
+// awaitDial returns when a dial is due and paid for, or needed no more. One that is idle has then taken a place in idleDials.
+// Only those with a place wait for the budget, so that thousands do not keep asking.
+func (l *link) awaitDial() (plan dialPlan, due bool) {
 	t := l.transport
 	changed := make(chan struct{}, 1)
-	for {
+	for placed, putOff := false, false; ; {
 		l.mu.Lock()
 		l.changed = changed
-		l.busy = l.needsDial() && t.ctx.Err() == nil
-		needed, wait := l.busy, time.Until(l.nextDial)
-		idle := len(l.waiting) == 0 && (l.lane != LaneDatagram || !l.peer.keys.stale)
-		if l.failing && len(l.waiting) == 0 {
-			wait = max(wait, time.Until(l.nextIdleDial))
-		}
+		plan, due = l.planDial()
+		l.busy = due
 		l.mu.Unlock()
-		if !needed {
-			return false, false
+		if swamped := t.options.Swamped; swamped != nil && (plan.idle || l.lane == LaneSearch) && swamped() {
+			plan.wait = max(plan.wait, mostRedialPause)
 		}
-		// A voter learns of another's crash by dialling it.
-		idle = idle && l.lane != LaneLog
-		if swamped := t.options.Swamped; swamped != nil && (idle || l.lane == LaneSearch) && swamped() {
-			wait = max(wait, mostRedialPause)
+		if placed && (!due || !plan.idle || plan.wait > 0) {
+			<-t.idleDials
+			placed = false
 		}
-		var due <-chan time.Time
+		if !due {
+			return plan, false
+		}
+		if plan.wait <= 0 && placed == plan.idle {
+			if plan.wait = t.budget.draw(plan.units, plan.leaving); plan.wait == 0 {
+				return plan, true
+			}
+			if !putOff {
+				putOff = true
+				t.dialsPutOff.Add(1)
+			}
+		}
+		var rested <-chan time.Time
 		var place chan struct{}
-		switch {
-		case wait > 0:
-			due = time.After(wait)
-		case idle:
+		if plan.wait > 0 {
+			rested = time.After(plan.wait)
+		} else {
 			place = t.idleDials
-		default:
-			return true, false
 		}
 		select {
 		case place <- struct{}{}:
-			return true, true
+			placed = true
 		case <-t.ctx.Done():
 		case <-changed:
-		case <-due:
+		case <-rested:
 		}
 	}
 }
@@ -98,6 +134,9 @@ func (l *link) dialled(err error) {
 	// only the peer's greeting ends the back-off.
 	l.pause = min(max(2*l.pause, leastRedialPause), mostRedialPause)
 	l.nextDial = time.Now().Add(l.pause)
+	if err == nil && l.failing {
+		l.transport.budget.draw(handshakeUnits, needed)
+	}
 	if err == nil {
 		l.failing, l.failingSince = false, time.Time{}
 		return
