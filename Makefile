@@ -51,6 +51,7 @@ AUDIT_identity := -seed 31 -rounds 8 $(SMALL) -overlap 3 -faults renumber,foreig
 AUDIT_outsiders := -seed 33 -rounds 8 $(SMALL) $(EVERYONE) -overlap 3 -faults python,hold,controller,pause,dark-region,majority,move-home
 AUDIT_starved := -seed 34 -rounds 8 $(SMALL) -overlap 1 -faults starve,pause,kill
 AUDIT_greedy := -seed 35 -rounds 6 $(SMALL) -overlap 2 -site-cpu 0.3 -site-memory 256 -faults greedy
+AUDIT_0.7.0 = $(AUDIT_rollout) -binary $(CURDIR)/bin/released/0.7.0/kestrel -next $(CURDIR)/bin/kestrel
 AUDIT_0.6.0 = $(AUDIT_rollout) -binary $(CURDIR)/bin/released/0.6.0/kestrel -next $(CURDIR)/bin/kestrel
 AUDIT_0.5.0 = -seed 13 -rounds 4 $(SMALL) -large 20 $(call FROM,0.5.0,0.5.0)
 AUDIT_0.4.0 = -seed 9 -rounds 4 $(SMALL) -large 20 $(call FROM,0.4.0,0.4.0) -saved-no-hosts
@@ -64,7 +65,7 @@ AUDIT_languages = -seed 40 -rounds 3 $(SMALL) $(MEMBERS) -lasting -overlap 1 -fa
 AUDIT_sidecars = -seed 41 -rounds 8 $(SMALL) $(MEMBERS) -overlap 3 -faults controller,pause,kill,dark-region,move-home -beside member,sidecar
 AUDIT_evacuation := -seed 50 -rounds 5 $(SMALL) -whole -overlap 2 -faults kill,pause,reboot,controller,dark-region,move-home -beside drain-region,retire-pool
 AUDIT_rollout = -seed 51 -rounds 8 $(SMALL) -whole -large 20 -overlap 2 -next $(CURDIR)/bin/kestrel-next -faults kill,pause,empty-disk,old-disk,controller,isolate-site,move-home -beside roll
-SHORT := evacuation rollout languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.6.0 0.5.0 0.4.0 0.3.0 greedy patience tenants feeds
+SHORT := evacuation rollout languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.7.0 0.6.0 0.5.0 0.4.0 0.3.0 greedy patience tenants feeds
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home
@@ -89,6 +90,7 @@ COMMIT_0.3.0 := b846b12
 COMMIT_0.4.0 := 1d107de
 COMMIT_0.5.0 := 6d0dab86
 COMMIT_0.6.0 := 92e3fd7f
+COMMIT_0.7.0 := 1cd84bd9
 # The nodes' release, and that of the old actors.
 FROM = -from $(CURDIR)/bin/released/$(1)/kestrel -old-actor $(CURDIR)/bin/released/$(2)/audit
 
@@ -104,11 +106,12 @@ audit-program: build
 $(SHORT:%=audit-%) $(LONG:%=audit-%): audit-%: audit-program
 	$(AUDITOR) -binary $(CURDIR)/bin/kestrel $(AUDIT_$*)
 
-# A fleet that is to roll forward from 0.6.0 must be founded by that release.
+# A fleet that is to roll forward from a release must be founded by it.
+audit-0.7.0: AUDITOR = bin/released/0.7.0/audit
 audit-0.6.0: AUDITOR = bin/released/0.6.0/audit
 audit-rollout: next-format
 audit-languages audit-sidecars: java-programs
-audit-0.6.0 audit-0.5.0 audit-0.4.0: audit-%: bin/released/%/kestrel
+audit-0.7.0 audit-0.6.0 audit-0.5.0 audit-0.4.0: audit-%: bin/released/%/kestrel
 audit-0.3.0 audit-0.2.0 audit-0.1.0: audit-%: bin/released/%/kestrel bin/released/0.3.0/kestrel
 
 .PRECIOUS: bin/released/%/kestrel
