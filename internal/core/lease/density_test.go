@@ -2,11 +2,14 @@ package lease
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -133,4 +136,65 @@ func BenchmarkDenseDeals(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*denseRecords), "ns/record")
 		})
 	}
+}
+
+// listedTable gathers the changes of one checkpoint.
+type listedTable struct {
+	lostTable
+	changes []replica.Change
+}
+
+func (t *listedTable) Set(key string, value []byte) {
+	t.changes = append(t.changes, replica.Change{Key: key, Value: value})
+}
+
+// BenchmarkDenseWrites times writes of 1 KiB to random records, from the entry to a sorted checkpoint. Five replicas
+// take turns, so that each finds the caches as cold as on a node.
+func BenchmarkDenseWrites(b *testing.B) {
+	const replicas, perEntry, perCheckpoint = 5, 50, 20_000
+	var cells []*testCell
+	for range replicas {
+		cells = append(cells, denseCell(b, denseRecords, denseLayouts[1].of))
+	}
+	first, random, value := cells[0], rand.New(rand.NewPCG(1, 2)), make([]byte, 1<<10)
+	records := first.recordsOf(first.homes["h"], denseRecords)
+	var applying, saving, sorting time.Duration
+	timed := func(total *time.Duration, work func()) {
+		began := time.Now()
+		work()
+		*total += time.Since(began)
+	}
+	for b.Loop() {
+		entries := make([][]byte, perCheckpoint/perEntry)
+		for i := range entries {
+			command := &wire.Command{}
+			for range perEntry {
+				r := records[random.IntN(len(records))]
+				operation := write(&wire.Mutation{Key: r.key, Fence: uint64(r.fence), Value: value})
+				operation.Id, operation.Since = random.Uint64(), first.last+uint64(i)
+				command.Operations = append(command.Operations, operation)
+			}
+			entries[i] = wire.Encode(command)
+		}
+		for i := range entries {
+			for _, c := range cells {
+				timed(&applying, func() { c.applyAll(entries[i : i+1]) })
+			}
+		}
+		for _, c := range cells {
+			table := &listedTable{changes: make([]replica.Change, 0, 3*perCheckpoint)}
+			c.table = table
+			timed(&saving, func() {
+				for c.SaveSome() {
+				}
+				c.Save()
+			})
+			timed(&sorting, func() { require.Greater(b, len(replica.Sorted(table.changes)), perCheckpoint) })
+			table.changes = nil
+		}
+	}
+	writes := float64(b.N * replicas * perCheckpoint)
+	b.ReportMetric(float64(applying)/writes, "ns/apply")
+	b.ReportMetric(float64(saving)/writes, "ns/save")
+	b.ReportMetric(float64(sorting)/writes, "ns/sort")
 }
