@@ -24,12 +24,12 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 	if p.next == nil {
 		p.next = map[*session]uint64{}
 	}
-	values := runReader{State: s, wants: func(_, r *record) bool { return r.owner.session == c && r.valueIs != preloadedValue }}
+	values := runReader{State: s, wants: func(_, r *record) bool { return r.owner.session == c && !r.preloaded() }}
 	c.records.AscendGreaterOrEqual(&record{position: p.next[c]}, func(r *record) bool {
 		if seen == count || p.bytes >= maxPreloadedBytes-p.lacks {
 			return false
 		}
-		if r.valueIs == inTable && r.version > 0 {
+		if !r.inMemory() && r.version > 0 {
 			s.preloadRun(&values, r)
 		}
 		p.next[c] = r.position + 1
@@ -43,7 +43,7 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 func (s *State) preloadRun(values *runReader, first *record) {
 	p := &s.preloaded
 	keep := func(r *record, value []byte) {
-		s.keepValue(r, value, preloadedValue)
+		s.values.preload(r, value)
 		p.records = append(p.records, r)
 		p.bytes += len(value) + eventOverheadBytes
 	}
@@ -52,7 +52,7 @@ func (s *State) preloadRun(values *runReader, first *record) {
 		return
 	}
 	s.ordered.AscendGreaterOrEqual(first, func(r *record) bool {
-		if value := values.run[r.key]; value != nil && r.valueIs == inTable && values.wants(first, r) {
+		if value := values.run[r.key]; value != nil && !r.inMemory() && values.wants(first, r) {
 			keep(r, value)
 		}
 		return r.key < values.last
@@ -64,8 +64,8 @@ func (s *State) preloadRun(values *runReader, first *record) {
 // DropPreloaded frees what Preload has read.
 func (s *State) DropPreloaded() {
 	for _, r := range s.preloaded.records {
-		if r.valueIs == preloadedValue {
-			s.forgetValue(r)
+		if r.preloaded() {
+			s.values.forget(r)
 		}
 	}
 	s.preloaded = preloaded{}

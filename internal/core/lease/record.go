@@ -28,6 +28,8 @@ type record struct {
 	slot     slot
 	// size is that of the value.
 	size uint32
+	// kept says where the value is in memory, if it is.
+	kept keptValue
 
 	quiet, repeated, inherited, recalled, orphan bool
 	// gathering says that the record has been released, and waits for the rest of its bundle.
@@ -44,7 +46,6 @@ type record struct {
 	withdrawn bool
 
 	unsaved, removed bool
-	valueIs          valuePlace
 }
 
 type claim struct {

@@ -29,7 +29,7 @@ type runReader struct {
 
 // read returns a record's value. The page takes about so many more bytes.
 func (p *runReader) read(r *record, maxBytes int) []byte {
-	if r.valueIs != inTable || r.version == 0 {
+	if r.inMemory() || r.version == 0 {
 		return p.value(r)
 	}
 	if r.key < p.first || r.key > p.last {

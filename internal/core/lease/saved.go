@@ -89,9 +89,9 @@ func (s *State) saveRecords(records []*record) {
 			saved.Episode = r.episode.savedNumber()
 			s.table.Set(recordPrefix+r.key, wire.Encode(saved))
 		}
-		if r.unsaved = false; r.valueIs == unsavedValue {
-			s.table.Set(r.valueKey(), s.values[r.slot])
-			s.forgetValue(r)
+		if r.unsaved = false; r.valueUnsaved() {
+			s.table.Set(r.valueKey(), *s.values.of(r))
+			s.values.forget(r)
 		}
 	}
 }

@@ -53,7 +53,7 @@ type State struct {
 	records *recordStore
 	ordered *recordIndex
 	// values holds those that are unsaved or preloaded.
-	values   map[slot][]byte
+	values   keptValues
 	sessions map[SessionID]*session
 	// places counts them by identity.
 	places map[string]int

@@ -4,16 +4,53 @@ import "strings"
 
 // Every record comes and goes, and every value changes, through this file.
 
-// valuePlace says where the value of a written record is.
-type valuePlace uint8
+// keptValue is one more than a place in keptValues, or zero for a value that only the table has.
+// A value that is kept has changed since the table was last told, unless it has preloadedBit.
+type keptValue uint32
 
-const (
-	inTable valuePlace = iota
-	// unsavedValue is in State.values, and has changed since the table was last told.
-	unsavedValue
-	// preloadedValue is in both.
-	preloadedValue
-)
+const preloadedBit keptValue = 1 << 31
+
+func (r *record) inMemory() bool     { return r.kept != 0 }
+func (r *record) preloaded() bool    { return r.kept&preloadedBit != 0 }
+func (r *record) valueUnsaved() bool { return r.inMemory() && !r.preloaded() }
+
+// keptValues holds the values that are in memory. Few records have one, so they have no field for it.
+type keptValues struct {
+	list fifo[[]byte]
+	free []keptValue
+}
+
+func (k *keptValues) of(r *record) *[]byte { return k.list.at(int(r.kept&^preloadedBit) - 1) }
+
+// keep takes a value that the table does not have.
+func (k *keptValues) keep(r *record, value []byte) {
+	if last := len(k.free) - 1; !r.inMemory() && last >= 0 {
+		r.kept, k.free = k.free[last], k.free[:last]
+	} else if !r.inMemory() {
+		k.list.push(nil)
+		r.kept = keptValue(k.list.len())
+	}
+	r.kept &^= preloadedBit
+	*k.of(r) = value
+}
+
+// preload takes a value that has been read from the table.
+func (k *keptValues) preload(r *record, value []byte) {
+	k.keep(r, value)
+	r.kept |= preloadedBit
+}
+
+// forget drops a record's value, and with the last one all the memory.
+func (k *keptValues) forget(r *record) {
+	if !r.inMemory() {
+		return
+	}
+	*k.of(r) = nil
+	k.free, r.kept = append(k.free, r.kept&^preloadedBit), 0
+	if len(k.free) == k.list.len() {
+		*k = keptValues{}
+	}
+}
 
 func (r *record) valueKey() string { return valuePrefix + r.key }
 
@@ -32,7 +69,7 @@ func (s *State) remove(r *record) {
 	r.noteRemoved()
 	s.ordered.Delete(r)
 	s.records.remove(r)
-	s.forgetValue(r)
+	s.values.forget(r)
 	s.account(r, -1, 0)
 	s.table.Delete(r.valueKey())
 	s.table.Delete(recordPrefix + r.key)
@@ -54,8 +91,8 @@ func (s *State) value(r *record) []byte {
 	if r.version == 0 {
 		return nil
 	}
-	if r.valueIs != inTable {
-		return s.values[r.slot]
+	if r.inMemory() {
+		return *s.values.of(r)
 	}
 	value, found := s.table.Get(r.valueKey())
 	if !found {
@@ -70,32 +107,14 @@ func (s *State) setValue(r *record, value []byte) {
 		value = []byte{}
 	}
 	s.account(r, 0, len(value))
-	s.keepValue(r, value, unsavedValue)
+	s.values.keep(r, value)
 	s.unsaved.record(r)
 }
 
 // clearValue makes a record one that has never been written.
 func (s *State) clearValue(r *record) {
 	s.table.Delete(r.valueKey())
-	s.forgetValue(r)
+	s.values.forget(r)
 	s.account(r, 0, 0)
 	r.version = 0
-}
-
-func (s *State) keepValue(r *record, value []byte, place valuePlace) {
-	if s.values == nil {
-		s.values = map[slot][]byte{}
-	}
-	s.values[r.slot], r.valueIs = value, place
-}
-
-// forgetValue drops the copy in memory. A map does not shrink, so the last one takes the map with it.
-func (s *State) forgetValue(r *record) {
-	if r.valueIs == inTable {
-		return
-	}
-	r.valueIs = inTable
-	if delete(s.values, r.slot); len(s.values) == 0 {
-		s.values = nil
-	}
 }
