@@ -89,6 +89,8 @@ type State struct {
 	// pushed is set when a session's stream has grown.
 	pushed bool
 	effort int
+	// warmed is never read. It keeps the compiler from dropping the loads of warm.
+	warmed uint64
 }
 
 // New returns a state that is ready for Load, and whose sessions nobody times.
@@ -113,7 +115,10 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	if wantAnswer {
 		answer = make([]byte, 0, len(command.Operations)*usualResultBytes)
 	}
-	for _, operation := range command.Operations {
+	for i, operation := range command.Operations {
+		if i%warmedWrites == 0 {
+			s.warm(command.Operations[i:])
+		}
 		result := s.execute(operation)
 		s.tellLabels()
 		s.records.share()
