@@ -25,6 +25,9 @@ const (
 	receiptPrefix = "x/"
 )
 
+// The keys of savedTogether records share a piece of memory, and so do as many records of usualSavedBytes.
+const savedTogether, usualSavedBytes = 128, 96
+
 func numberedKey(prefix string, number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
 }
@@ -83,14 +86,36 @@ func (s *State) SaveSome() bool {
 }
 
 func (s *State) saveRecords(records []*record) {
-	for _, r := range records {
-		if !r.removed {
-			saved := r.save()
-			saved.Episode = r.episode.savedNumber()
-			s.table.Set(recordPrefix+r.key, wire.Encode(saved))
+	// One piece of memory serves many keys and records, and one message serves all.
+	var keys strings.Builder
+	var encoded []byte
+	var saved wire.SavedRecord
+	var owner wire.Claim
+	for i, r := range records {
+		if r.unsaved = false; r.removed {
+			continue
 		}
-		if r.unsaved = false; r.valueUnsaved() {
-			s.table.Set(r.valueKey(), *s.values.of(r))
+		ahead := min(len(records)-i, savedTogether)
+		key := func(prefix string) string {
+			size := len(prefix) + len(r.key)
+			if keys.Cap()-keys.Len() < size {
+				keys = strings.Builder{}
+				keys.Grow(size * ahead)
+			}
+			keys.WriteString(prefix)
+			keys.WriteString(r.key)
+			return keys.String()[keys.Len()-size:]
+		}
+		r.saveInto(&saved, &owner)
+		saved.Episode = r.episode.savedNumber()
+		size := saved.SizeVT()
+		if len(encoded) < size {
+			encoded = make([]byte, max(size, usualSavedBytes*ahead))
+		}
+		s.table.Set(key(recordPrefix), wire.EncodeInto(encoded[:size:size], &saved))
+		encoded = encoded[size:]
+		if r.valueUnsaved() {
+			s.table.Set(key(valuePrefix), *s.values.of(r))
 			s.values.forget(r)
 		}
 	}
@@ -123,11 +148,14 @@ func (s *State) Save() {
 	s.table.Set(cellKey, wire.Encode(s.saved))
 }
 
-func (r *record) save() *wire.SavedRecord {
-	saved := &wire.SavedRecord{
+func (r *record) save() *wire.SavedRecord { return r.saveInto(&wire.SavedRecord{}, &wire.Claim{}) }
+
+// saveInto overwrites both messages, and returns the first.
+func (r *record) saveInto(saved *wire.SavedRecord, owner *wire.Claim) *wire.SavedRecord {
+	*saved = wire.SavedRecord{
 		Version: r.version, Fence: uint64(r.fence), Sequence: r.sequence, Bundle: r.bundle, Pool: r.pool, Origin: r.origin,
 		Position: r.position, Quiet: r.quiet, Repeated: r.repeated, Inherited: r.inherited, Recalled: r.recalled,
-		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, HandedBy: uint64(r.next.by), Orphan: r.orphan, Owner: r.owner.save(),
+		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, HandedBy: uint64(r.next.by), Orphan: r.orphan, Owner: r.owner.saveInto(owner),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
 		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard,
@@ -141,11 +169,14 @@ func (r *record) save() *wire.SavedRecord {
 	return saved
 }
 
-func (c claim) save() *wire.Claim {
+func (c claim) save() *wire.Claim { return c.saveInto(&wire.Claim{}) }
+
+func (c claim) saveInto(saved *wire.Claim) *wire.Claim {
 	if c.session == nil {
 		return nil
 	}
-	return &wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Attachment: c.Attachment}
+	*saved = wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Attachment: c.Attachment}
+	return saved
 }
 
 func (w waiter) save() *wire.Claim {
