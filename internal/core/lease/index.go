@@ -196,3 +196,15 @@ func (x *recordIndex) Descend(visit func(*record) bool) {
 		}
 	}
 }
+
+// appendPicked lists in order the records that are in a set. It does not touch the others.
+func (x *recordIndex) appendPicked(records []*record, picked slotSet) []*record {
+	for _, leaf := range x.leaves {
+		for _, i := range leaf {
+			if picked.has(i) {
+				records = append(records, x.store.at(i))
+			}
+		}
+	}
+	return records
+}

@@ -22,11 +22,15 @@ func TestLargeHomeIsSavedAndDroppedInSteps(t *testing.T) {
 	c, target := largeCell(t, records), emptyCell(t)
 	require.True(t, c.SaveSome())
 	// A record that has been saved changes again before the checkpoint.
-	last := fmt.Sprintf("h/%07d", records-1)
-	c.ok(write(&wire.Mutation{Key: last, Fence: c.read(last).Fence, Value: []byte("late")}))
+	first, last := "h/0000000", fmt.Sprintf("h/%07d", records-1)
+	require.Contains(t, c.memory, recordPrefix+first)
+	for _, key := range []string{first, last} {
+		c.ok(write(&wire.Mutation{Key: key, Fence: c.read(key).Fence, Value: []byte("late")}))
+	}
 	require.True(t, c.SaveSome())
 	require.False(t, c.SaveSome())
 	c.restart()
+	require.Equal(t, "late", string(c.read(first).Value))
 	require.Equal(t, "late", string(c.read(last).Value))
 	require.Len(t, c.allRecords(), records)
 

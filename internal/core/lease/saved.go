@@ -28,6 +28,9 @@ const (
 // The keys of savedTogether records share a piece of memory, and so do as many records of usualSavedBytes.
 const savedTogether, usualSavedBytes = 128, 96
 
+// If less than one in pickedParts of the records has changed, a sort is cheaper than a pass over all.
+const pickedParts = 256
+
 func numberedKey(prefix string, number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
 }
@@ -59,6 +62,8 @@ type unsaved struct {
 	// uncopied names the sessions that have changed since then.
 	uncopied []SessionID
 	records  []*record
+	// ordered says that the records are in key order, but for the latest.
+	ordered  bool
 	sessions map[SessionID]struct{}
 }
 
@@ -77,12 +82,28 @@ func (u *unsaved) session(id SessionID) {
 
 // SaveSome implements replica.Gradual.
 func (s *State) SaveSome() bool {
-	left := len(s.unsaved.records) - stepRecords
-	if left > 0 {
-		s.saveRecords(s.unsaved.records[left:])
-		s.unsaved.records = s.unsaved.records[:left]
+	u := &s.unsaved
+	if s.orderUnsaved(); len(u.records) <= stepRecords {
+		return false
 	}
-	return left > 0
+	s.saveRecords(u.records[:stepRecords])
+	u.records = u.records[stepRecords:]
+	return true
+}
+
+// orderUnsaved puts the changed records in key order, once for each checkpoint. The index of keys has that order already,
+// and to pick them out of it is far cheaper than the sort that the store would need.
+func (s *State) orderUnsaved() {
+	u := &s.unsaved
+	if u.ordered || len(u.records) < s.records.len()/pickedParts {
+		return
+	}
+	changed := s.records.newSet()
+	for _, r := range u.records {
+		changed.add(r.slot)
+	}
+	// That leaves out the removed ones, of which there is nothing to save.
+	u.records, u.ordered = s.ordered.appendPicked(u.records[:0], changed), true
 }
 
 func (s *State) saveRecords(records []*record) {
@@ -123,6 +144,7 @@ func (s *State) saveRecords(records []*record) {
 
 // Save writes what has changed to the table.
 func (s *State) Save() {
+	s.orderUnsaved()
 	s.saveRecords(s.unsaved.records)
 	for id := range s.unsaved.sessions {
 		if c := s.sessions[id]; c != nil {

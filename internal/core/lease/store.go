@@ -114,3 +114,11 @@ func (s *recordStore) sweep() {
 		s.free = slices.Clone(slices.DeleteFunc(s.free, func(i slot) bool { return s.slabs[i/slabRecords].records == nil }))
 	}
 }
+
+// slotSet has a bit for each slot of a store.
+type slotSet []uint64
+
+func (s *recordStore) newSet() slotSet { return make(slotSet, len(s.slabs)*slabRecords/64) }
+
+func (s slotSet) add(i slot)      { s[i/64] |= 1 << (i % 64) }
+func (s slotSet) has(i slot) bool { return s[i/64]&(1<<(i%64)) != 0 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -60,26 +58,6 @@ func (t *table) set(key string, value []byte) {
 		c.place[key] = len(c.list)
 	}
 	c.list = append(c.list, Change{key, value})
-}
-
-// Sorted returns the last change to each key, in key order. It leaves its argument as it is.
-func Sorted(changes []Change) []Change {
-	type numbered struct {
-		key    string
-		number int
-	}
-	order := make([]numbered, len(changes))
-	for i, change := range changes {
-		order[i] = numbered{change.Key, i}
-	}
-	slices.SortFunc(order, func(a, b numbered) int { return cmp.Or(strings.Compare(a.key, b.key), b.number-a.number) })
-	sorted := make([]Change, 0, len(changes))
-	for i, next := range order {
-		if i == 0 || next.key != order[i-1].key {
-			sorted = append(sorted, changes[next.number])
-		}
-	}
-	return sorted
 }
 
 func (t *table) Get(key string) ([]byte, bool) {
