@@ -104,7 +104,8 @@ func (s *State) revive(h *home, step *wire.MoveStep) *wire.Result {
 			if owner := r.parked.owner; owner != nil && r.bundle != "" {
 				r.edit().lastOwner = SessionID(owner.Session)
 			}
-			r.edit().parked, r.edit().next = &parkedClaims{}, succession{}
+			r.park(nil, nil)
+			r.edit().next = succession{}
 			r.recalled, r.inherited, r.together, r.gathering = false, false, false, false
 			r.edit().unanswered, r.withdrawn, r.edit().unheard = 0, false, nil
 		})

@@ -90,15 +90,17 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 	for _, r := range records {
 		s.settle(r)
 		s.reindex(r, func() {
-			parked := &parkedClaims{owner: park(r.owner)}
+			owner, queue := park(r.owner), []*wire.Claim(nil)
 			for _, waiter := range r.queue {
 				place := park(waiter.claim)
 				place.Bundle, place.Existing, place.Recall, place.Heir = waiter.bundle, waiter.existing, waiter.recall, waiter.heir
 				place.SharesLease = waiter.sharesLease
-				parked.queue = append(parked.queue, place)
+				queue = append(queue, place)
 			}
-			r.owner, r.edit().queue, r.edit().parked = claim{}, nil, parked
+			r.owner, r.edit().queue = claim{}, nil
+			r.park(owner, queue)
 		})
+		s.records.share()
 	}
 	h.Phase, h.Epoch, h.Target, h.TargetVoters = wire.HomeState_FROZEN, step.Epoch, step.Target, step.TargetVoters
 	s.changed[homeTopic(h.Name)] = struct{}{}
@@ -134,9 +136,9 @@ func (s *State) serve(h *home) {
 	}
 	for _, r := range records {
 		s.reindex(r, func() {
-			parked := r.parked
-			r.edit().parked, r.owner = nil, revive(parked.owner, true)
-			for _, waiter := range parked.queue {
+			owner, queue := r.unpark()
+			r.owner = revive(owner, true)
+			for _, waiter := range queue {
 				if adopted := revive(waiter, false); adopted.session != nil {
 					r.edit().queue = append(r.edit().queue, savedWaiter(adopted, waiter))
 				}
@@ -152,6 +154,7 @@ func (s *State) serve(h *home) {
 		if dealt := s.has(dealtLots) && r.orphan && r.bundle != ""; !r.held() && !r.gathering && awaited(r) && !dealt {
 			s.vacate(r, true)
 		}
+		s.records.share()
 	}
 	if s.has(confinedSessions) {
 		// A certificate may have changed while its claims were parked.
@@ -236,6 +239,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 			saved.Queue[i].Heir = waiter.Heir && s.has(movedHeirs)
 		}
 		s.restore(r, saved)
+		s.records.share()
 	}
 	for _, id := range page.Cancelled {
 		s.keepReceipt(id, cancelledIn(h))

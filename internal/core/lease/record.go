@@ -53,11 +53,6 @@ type claim struct {
 	acquire uint64
 }
 
-type parkedClaims struct {
-	owner *wire.Claim
-	queue []*wire.Claim
-}
-
 // pool is what a cell knows of the records of one pool.
 type pool struct {
 	records int

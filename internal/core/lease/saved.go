@@ -186,7 +186,7 @@ func (r *record) saveInto(saved *wire.SavedRecord, owner *wire.Claim) *wire.Save
 		saved.Queue = append(saved.Queue, waiter.save())
 	}
 	if r.parked != nil {
-		saved.Owner, saved.Queue = r.parked.owner, r.parked.queue
+		saved.Owner, saved.Queue = r.parkedOwner(owner), r.parked.queue
 	}
 	return saved
 }
@@ -218,7 +218,8 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.position, r.quiet, r.repeated, r.inherited = saved.Position, saved.Quiet, saved.Repeated, saved.Inherited
 	r.recalled, r.edit().next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed, SessionID(saved.HandedBy)}, saved.Orphan
 	r.acquired, r.provisional, r.edit().lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
-	r.together, r.refused, r.edit().parked = saved.Together, saved.Refused, &parkedClaims{saved.Owner, saved.Queue}
+	r.together, r.refused = saved.Together, saved.Refused
+	r.park(saved.Owner, saved.Queue)
 	r.edit().unanswered, r.withdrawn, r.edit().takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed
 	if saved.Before != nil {
 		r.edit().before = detached(saved.Before)
@@ -313,11 +314,11 @@ func (s *State) loadRecord(key string, value []byte) error {
 	if s.restore(r, saved); !h.serving() {
 		return nil
 	}
-	r.edit().parked = nil
-	if saved.Owner != nil {
-		r.owner = claim{s.claimant(saved.Owner), saved.Owner.Acquire}
+	owner, queue := r.unpark()
+	if owner != nil {
+		r.owner = claim{s.claimant(owner), owner.Acquire}
 	}
-	for _, waiter := range saved.Queue {
+	for _, waiter := range queue {
 		c := s.sessions[SessionID(waiter.Session)]
 		if c == nil {
 			return fmt.Errorf("record %q is awaited by a session that has ended", key)

@@ -27,6 +27,7 @@ type recordStore struct {
 	byHash   map[uint32]slot
 	collided map[string]slot
 	sharing
+	parking
 }
 
 func newRecordStore() *recordStore {
@@ -92,12 +93,14 @@ func (s *recordStore) remove(r *record) {
 	} else {
 		delete(s.byHash, keyHash(r.key))
 	}
+	s.forgetAcquire(r)
 	r.removed, s.removed = true, append(s.removed, r.slot)
 }
 
 // sweep frees the slots of removed records, and the slabs that are then empty.
 func (s *recordStore) sweep() {
 	s.share()
+	s.parkedOwners = nil
 	emptied := false
 	for _, i := range s.removed {
 		r, in := s.at(i), &s.slabs[i/slabRecords]

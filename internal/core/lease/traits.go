@@ -41,11 +41,11 @@ type likeness struct {
 	unanswered uint64
 	// episode is the one in which the record left its last owner, until it has found its place.
 	episode *episode
+	// parked holds the owner and the queue instead while the home is not served.
+	parked *parkedClaims
 
 	// The fields below point to something of the record's own.
 
-	// parked holds the owner and the queue instead while the home is not served.
-	parked *parkedClaims
 	// before is what the last acquire overwrote, while the record is provisional. It is never changed in place.
 	before *wire.Before
 	// formerPool is the pool out of which a pushed grant took the record, until its first write.
@@ -58,7 +58,7 @@ type likeness struct {
 
 // peculiar reports whether no other record can have these traits.
 func (t *traits) peculiar() bool {
-	return len(t.queue) > 0 || t.parked != nil || t.before != nil || t.formerPool != nil || t.unheard != nil || t.relabelling != nil
+	return len(t.queue) > 0 || t.parked != nil && len(t.parked.queue) > 0 || t.before != nil || t.formerPool != nil || t.unheard != nil || t.relabelling != nil
 }
 
 // sharing is the store's part in this.
