@@ -167,7 +167,7 @@ func (s *Session) homeMoving(a *attachment, home string, epoch uint64) {
 	a.settleArrivals()
 	line.admit(a.deadline)
 	prefix := home + "/"
-	for l := range a.leases {
+	for l := range a.each {
 		if l.epoch < epoch && strings.HasPrefix(l.key, prefix) {
 			l.join(line)
 		}
@@ -193,7 +193,7 @@ func (s *Session) homeMoved(a *attachment, home string, waiting []uint64) {
 		return
 	}
 	delete(s.moving, home)
-	for l := range line.leases {
+	for l := range line.each {
 		s.discard(l.key, l.fence, l.declined())
 	}
 	kept := make(map[uint64]bool, len(waiting))

@@ -53,6 +53,8 @@ type Lease struct {
 	working, worked bool
 	// lingering counts the calls of Linger that are not done.
 	lingering int32
+	// place is its index in line.leases.
+	place int32
 	// workFrom, once Work is due, is the sequence of the first write that it does not wait for.
 	workFrom uint64
 	ctx      *leaseContext
@@ -174,11 +176,12 @@ func (l *Lease) interrupt(cause error) {
 
 // join puts the lease on the lifeline that decides its deadline from now on.
 func (l *Lease) join(line *lifeline) {
-	if l.line != nil {
-		delete(l.line.leases, l)
+	if l.line != line {
+		if l.line != nil {
+			l.line.remove(l)
+		}
+		line.add(l)
 	}
-	l.line = line
-	line.leases[l] = struct{}{}
 	line.check()
 	l.review()
 }
@@ -291,10 +294,11 @@ func (l *Lease) drop() {
 		return
 	}
 	l.end(ErrLost)
-	delete(l.line.leases, l)
 	delete(l.session.leases, l.key)
 	l.leaveBundle()
-	l.line = nil
+	if l.line != nil {
+		l.line.remove(l)
+	}
 	if l.dropped != nil {
 		close(l.dropped)
 	}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/limits"
@@ -55,13 +57,34 @@ type lifeline struct {
 	alive bool
 	// watched says that the session's alarm lists it.
 	watched bool
-	leases  map[*Lease]struct{}
+	// leases is mostly in the order in which they came, and so in which they lie in memory. Each knows its place.
+	leases []*Lease
 	// queued holds the claims whose places in a queue last as long as the leases do.
 	queued map[*claim]struct{}
 }
 
 func newLifeline(s *Session) *lifeline {
-	return &lifeline{session: s, leases: map[*Lease]struct{}{}, queued: map[*claim]struct{}{}}
+	return &lifeline{session: s, queued: map[*claim]struct{}{}}
+}
+
+func (line *lifeline) add(l *Lease) {
+	l.line, l.place, line.leases = line, int32(len(line.leases)), append(line.leases, l)
+}
+
+func (line *lifeline) remove(l *Lease) {
+	last := len(line.leases) - 1
+	moved := line.leases[last]
+	line.leases[l.place], moved.place = moved, l.place
+	line.leases[last], line.leases, l.line = nil, line.leases[:last], nil
+}
+
+// each yields the leases that the lifeline has now, but for those that have left it when their turn comes.
+func (line *lifeline) each(yield func(*Lease) bool) {
+	for _, l := range slices.Clone(line.leases) {
+		if l.line == line && !yield(l) {
+			return
+		}
+	}
 }
 
 // check brings the leases in line with the clock.
@@ -69,7 +92,10 @@ func (line *lifeline) check() {
 	now := clock.Present()
 	if alive := now.Before(line.deadline); alive != line.alive {
 		line.alive = alive
-		for l := range line.leases {
+		if s := line.session; s.controller.Notify != nil {
+			s.events = slices.Grow(s.events, len(line.leases))
+		}
+		for l := range line.each {
 			l.review()
 		}
 	}
@@ -100,7 +126,7 @@ func (line *lifeline) extend(sent clock.Instant) {
 
 // cut ends the leases, and makes the waiting claims start again.
 func (line *lifeline) cut() {
-	for l := range line.leases {
+	for l := range line.each {
 		l.drop()
 	}
 	for c := range line.queued {
@@ -144,7 +170,7 @@ func (a *attachment) idle() bool {
 func (a *attachment) silent() bool { return a.confirmed+moveAfter < a.session.renewals.last }
 
 func (a *attachment) settleArrivals() {
-	for l := range a.arrivals.leases {
+	for l := range a.arrivals.each {
 		l.join(a.lifeline)
 	}
 }
