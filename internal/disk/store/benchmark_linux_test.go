@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
 )
 
 // BenchmarkCheckpoints rewrites random records of a cell, and then reads records as a failover
@@ -48,7 +50,7 @@ func BenchmarkCheckpoints(b *testing.B) {
 					changes[i] = replica.Change{Key: "r/" + keys[number], Value: value[:40]}
 					changes[len(numbers)+i] = replica.Change{Key: "v/" + keys[number], Value: value[:valueBytes]}
 				}
-				s.writeState([]replica.StateWrite{{Changes: changes}})
+				s.writeState([]replica.StateWrite{{Changes: changes, Live: true, Checkpoint: &wire.Checkpoint{}}})
 				for s.db.Metrics().Compact.NumInProgress > 0 {
 					time.Sleep(10 * time.Millisecond)
 				}
@@ -60,12 +62,16 @@ func BenchmarkCheckpoints(b *testing.B) {
 			}
 			b.ReportMetric(float64((used()-began).Microseconds())/float64(b.N*perCheckpoint), "µs/write")
 			b.ReportMetric(float64(s.db.Metrics().DiskSpaceUsage()>>20), "MB-on-disk")
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
 			began = used()
 			for i := range reads {
 				_, found := s.Get(0, "v/"+keys[i*61%records])
 				require.True(b, found)
 			}
 			b.ReportMetric(float64((used()-began).Microseconds())/reads, "µs/read")
+			runtime.ReadMemStats(&after)
+			b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/reads, "B/read")
 			began = used()
 			for _, key := range keys[:reads] {
 				_, found := s.Get(0, "v/"+key)

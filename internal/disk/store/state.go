@@ -30,7 +30,9 @@ const (
 const (
 	// Checkpoints go straight to tables, so the memtable stays small.
 	memTableBytes = 64 << 10
-	blockBytes    = 32 << 10
+	// To read a value allocates a whole block. The neighbours in a checkpoint's block are keys that lie far apart, and
+	// seldom wanted with it, so those blocks are small. A compaction's are large, which is cheaper to write and to scan.
+	checkpointBlockBytes, blockBytes = 8 << 10, 32 << 10
 	// Every checkpoint overlaps the whole state, which a compaction therefore rewrites. So this
 	// many gather first, or this many tables of large ones, and filters keep reads out of most of them.
 	// A node that is short of memory lets fewer gather.
@@ -78,7 +80,8 @@ func (s *Store) stateOptions() *pebble.Options {
 	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes(checkpoints)
 	// The base level moves down in parts, since checkpoints pile up for as long as one compaction lasts.
 	options.TargetFileSizes[1] = min(2*tableBytes, options.LBaseMaxBytes/baseLevelParts)
-	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = blockBytes, bloom.FilterPolicy(filterBitsPerKey)
+	options.Levels[0].BlockSize, options.Levels[1].BlockSize = checkpointBlockBytes, blockBytes
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	options.L0CompactionFileThreshold = tablesPerCompaction
 	// Pebble would put off adopting tables that overlap its memtable, and trust its own log to remember them.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }

@@ -103,7 +103,12 @@ func (s *Store) writeTable(path string, write replica.StateWrite, changes []repl
 	if err != nil {
 		return nil, err
 	}
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	// The chunks of a copy are dense, like a compaction's tables.
+	level := 1
+	if write.Live {
+		level = 0
+	}
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(level, s.db.TableFormat()))
 	if first {
 		s.check(writeCheckpoint(table, write))
 	}
