@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A checkpoint waits for calmAfterElection, or for minCheckpointGap, only until the log has grown by
+	// A checkpoint waits for calmAfterElection, or for minCheckpointGap and the end of a burst, only until the log has grown by
 	// this many checkpoints' worth.
 	maxCheckpointsPutOff, maxCheckpointsJoined = 8, 24
 	// A small state is saved sooner, so that its log does not dwarf it, but not for less log than this.
@@ -55,7 +55,7 @@ func (r *Replica) checkpointDue() bool {
 	// Replicas that share a disk should not all save at once.
 	threshold += int(r.origin%uint64(threshold)) / 2
 	switch {
-	case r.now-t.takenAt < minCheckpointGap:
+	case r.now-t.takenAt < minCheckpointGap, r.Bursting():
 		threshold *= maxCheckpointsJoined
 	case r.hushed():
 		threshold *= maxCheckpointsPutOff
