@@ -455,7 +455,9 @@ type Withdrawal struct {
 	// Alone, from a node: a touch that is on its way, and contests its sessions' withdrawals. Cells of 0.6.0 ignore it.
 	Contesting *Touch `protobuf:"bytes,151,opt,name=contesting,proto3" json:"contesting,omitempty"`
 	// With that: it comes from a voter, and goes no further.
-	PassedOn      bool `protobuf:"varint,152,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	PassedOn bool `protobuf:"varint,152,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// The sponsor has told only these voters, and each is to tell the others.
+	Told          []string `protobuf:"bytes,160,rep,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *Withdrawal) GetPassedOn() bool {
 		return x.PassedOn
 	}
 	return false
+}
+
+func (x *Withdrawal) GetTold() []string {
+	if x != nil {
+		return x.Told
+	}
+	return nil
 }
 
 // Barrier says that a lease has been taken from a session. It goes from a cell's voters to the session's sponsors, and on to its nodes.
@@ -1058,7 +1067,7 @@ const file_wire_permit_proto_rawDesc = "" +
 	"unanswered\x18\x8c\x01 \x01(\bR\n" +
 	"unanswered\x12\x14\n" +
 	"\x05round\x18\x0e \x01(\x06R\x05round\x12\x19\n" +
-	"\bclock_us\x18\x10 \x01(\x04R\aclockUs\"\x9c\x02\n" +
+	"\bclock_us\x18\x10 \x01(\x04R\aclockUs\"\xb1\x02\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1a\n" +
@@ -1071,7 +1080,8 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
 	"contesting\x18\x97\x01 \x01(\v2\x13.kestrel.wire.TouchR\n" +
 	"contesting\x12\x1c\n" +
-	"\tpassed_on\x18\x98\x01 \x01(\bR\bpassedOn\"s\n" +
+	"\tpassed_on\x18\x98\x01 \x01(\bR\bpassedOn\x12\x13\n" +
+	"\x04told\x18\xa0\x01 \x03(\tR\x04told\"s\n" +
 	"\aBarrier\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +

@@ -29,24 +29,34 @@ func (h *Holder) tellOfJoins() {
 			}
 		}
 		for some := range slices.Chunk(ids, sessionsPerDatagram) {
-			message := &wire.SponsorMessage{Joined: some, Blocks: l.cells.blocks, BlockCells: l.cells.bits}
-			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: message})
+			h.nameCells(l, some, 0)
 		}
 	}
 	h.joined = nil
 }
 
+// nameCells has a lane's sponsor add its cells to those of some sessions, from one page on.
+func (h *Holder) nameCells(l *lane, sessions []uint64, from int) {
+	for number := from; number < l.cells.pages(); number++ {
+		page := l.cells.page(number)
+		message := &wire.SponsorMessage{Joined: sessions, Blocks: page.blocks, BlockCells: page.bits}
+		h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: message})
+	}
+}
+
 // takeJoins only adds cells, since the message may have been overtaken. A session that has been closed stays so.
 func (s *Sponsor) takeJoins(message *wire.SponsorMessage) {
+	// Sessions that were renewed together share their set.
+	joined := map[*cellSet]*cellSet{}
 	for _, session := range message.Joined {
 		given := s.supports[session]
 		if given == nil || given.cells == nil {
 			continue
 		}
-		cells := &cellSet{slices.Clone(message.Blocks), slices.Clone(message.BlockCells)}
-		for cell := range given.cells.all {
-			cells.add(cell)
+		if joined[given.cells] == nil {
+			joined[given.cells] = &cellSet{slices.Clone(message.Blocks), slices.Clone(message.BlockCells)}
+			joined[given.cells].addAll(*given.cells)
 		}
-		given.cells = cells
+		given.cells = joined[given.cells]
 	}
 }

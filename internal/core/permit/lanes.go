@@ -270,13 +270,14 @@ func (h *Holder) sendRenewals(now time.Duration) {
 		}
 		spared := h.spares(now, l, due)
 		for some := range slices.Chunk(due, sessionsPerDatagram) {
-			message := encodeRenewals(now, some, l.cells)
+			message := encodeRenewals(now, some, l.cells.page(0))
 			message.Round = h.round
 			message.Unanswered = spared
 			if !spared {
 				l.ask(now, message)
 			}
 			h.out.ToNode(l.site(), &wire.RenewalMessage{Sponsor: message})
+			h.nameCells(l, message.Sessions, 1)
 		}
 	}
 	for _, s := range h.sessions {

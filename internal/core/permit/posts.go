@@ -107,35 +107,3 @@ func (l *Layout) rank(origin string, post Post) (candidates []string) {
 	}
 	return candidates
 }
-
-// cellSet names cells by bits in blocks of consecutive IDs, as a region's cells have.
-type cellSet struct{ blocks, bits []uint64 }
-
-const (
-	blockCells = 64
-	// mostBlocks fit in a datagram beside its renewals. Further cells are told of no withdrawal.
-	mostBlocks = 32
-)
-
-func (s *cellSet) add(cell group.ID) {
-	block := uint64(cell) / blockCells
-	i, found := slices.BinarySearch(s.blocks, block)
-	if !found {
-		if len(s.blocks) == mostBlocks {
-			return
-		}
-		s.blocks = slices.Insert(s.blocks, i, block)
-		s.bits = slices.Insert(s.bits, i, 0)
-	}
-	s.bits[i] |= 1 << (cell % blockCells)
-}
-
-func (s *cellSet) all(yield func(group.ID) bool) {
-	for i, block := range s.blocks {
-		for bit := range uint64(blockCells) {
-			if s.bits[i]&(1<<bit) != 0 && !yield(group.ID(block*blockCells+bit)) {
-				return
-			}
-		}
-	}
-}

@@ -39,6 +39,7 @@ func (s *site) newPermits() *permits {
 	p.holder.SetBeat(-s.w.now)
 	p.sponsor = permit.NewSponsor(s, &s.roster, fleet.RegionOf, random)
 	p.sponsor.Site = s.name
+	p.sponsor.VotersPassOn = func() bool { return true }
 	return p
 }
 
