@@ -2751,6 +2751,7 @@ type Query struct {
 	//	*Query_Export
 	//	*Query_Hosts
 	//	*Query_Feed
+	//	*Query_Wanting
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// The most that the records or events in the answer to a get, list or watch may take. Zero is a
 	// whole page.
@@ -2868,6 +2869,15 @@ func (x *Query) GetFeed() *FeedQuery {
 	return nil
 }
 
+func (x *Query) GetWanting() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Wanting); ok {
+			return x.Wanting
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
@@ -2916,6 +2926,11 @@ type Query_Feed struct {
 	Feed *FeedQuery `protobuf:"bytes,140,opt,name=feed,proto3,oneof"`
 }
 
+type Query_Wanting struct {
+	// Stale. Waits until Answer.wanting is more than this, or falls to zero.
+	Wanting uint64 `protobuf:"varint,190,opt,name=wanting,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -2931,6 +2946,8 @@ func (*Query_Export) isQuery_Kind() {}
 func (*Query_Hosts) isQuery_Kind() {}
 
 func (*Query_Feed) isQuery_Kind() {}
+
+func (*Query_Wanting) isQuery_Kind() {}
 
 type ListQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3788,8 +3805,10 @@ type Answer struct {
 	// Of a list: the cell knows of later_homes, which 0.7.0 ignores. It has passed over those at these places, since it does not serve them.
 	ListsLaterHomes bool     `protobuf:"varint,170,opt,name=lists_later_homes,json=listsLaterHomes,proto3" json:"lists_later_homes,omitempty"`
 	Unserved        []uint32 `protobuf:"varint,171,rep,packed,name=unserved,proto3" json:"unserved,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many records need an heir or soon will, if the cell has lacked room for them. Otherwise zero.
+	Wanting       uint64 `protobuf:"varint,190,opt,name=wanting,proto3" json:"wanting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -4009,6 +4028,13 @@ func (x *Answer) GetUnserved() []uint32 {
 		return x.Unserved
 	}
 	return nil
+}
+
+func (x *Answer) GetWanting() uint64 {
+	if x != nil {
+		return x.Wanting
+	}
+	return 0
 }
 
 type Record struct {
@@ -7250,7 +7276,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
-	"\x06MOVING\x10\x02\"\x9f\x03\n" +
+	"\x06MOVING\x10\x02\"\xbc\x03\n" +
 	"\x05Query\x12\x12\n" +
 	"\x03get\x18\x01 \x01(\tH\x00R\x03get\x12-\n" +
 	"\x04list\x18\x02 \x01(\v2\x17.kestrel.wire.ListQueryH\x00R\x04list\x123\n" +
@@ -7260,6 +7286,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06export\x120\n" +
 	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12.\n" +
 	"\x04feed\x18\x8c\x01 \x01(\v2\x17.kestrel.wire.FeedQueryH\x00R\x04feed\x12\x1b\n" +
+	"\awanting\x18\xbe\x01 \x01(\x04H\x00R\awanting\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
 	"\x04kind\"\x81\x02\n" +
 	"\tListQuery\x12\x16\n" +
@@ -7338,7 +7365,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xb2\a\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xcd\a\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -7371,7 +7398,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"all_labels\x18\xa1\x01 \x01(\bR\tallLabels\x12+\n" +
 	"\x11lists_later_homes\x18\xaa\x01 \x01(\bR\x0flistsLaterHomes\x12\x1b\n" +
-	"\bunserved\x18\xab\x01 \x03(\rR\bunserved\"\xed\x01\n" +
+	"\bunserved\x18\xab\x01 \x03(\rR\bunserved\x12\x19\n" +
+	"\awanting\x18\xbe\x01 \x01(\x04R\awanting\"\xed\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7954,6 +7982,7 @@ func file_wire_cell_proto_init() {
 		(*Query_Export)(nil),
 		(*Query_Hosts)(nil),
 		(*Query_Feed)(nil),
+		(*Query_Wanting)(nil),
 	}
 	file_wire_cell_proto_msgTypes[24].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[26].OneofWrappers = []any{}

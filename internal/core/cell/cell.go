@@ -25,6 +25,7 @@ type Cell struct {
 	adoptingQuotas bool
 	warden
 	permits
+	scarcity
 }
 
 // New starts a cell's replica from whatever its disk holds.
@@ -37,6 +38,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 	c.state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
 	c.register.Dark = c.wentDark
 	c.state.Unheard = c.register.Unheard
+	c.state.Missed = c.missed
 	member, err := replica.New(config, c.state, now)
 	if err != nil {
 		return nil, err

@@ -59,6 +59,8 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 		answer, news = s.feed(kind.Feed, int(query.MaxBytes))
 	case *wire.Query_Stats:
 		answer = &wire.Answer{Stats: s.census(kind.Stats, s.stats())}
+	case *wire.Query_Wanting:
+		answer, news = s.wanting(kind.Wanting)
 	case *wire.Query_Hosts:
 		answer = s.queryHosts(kind.Hosts)
 	case *wire.Query_Export:
@@ -74,6 +76,9 @@ func (s *State) Topic(encoded []byte) string {
 	if watch := query.GetWatch(); watch != nil {
 		name, _, _ := strings.Cut(watch.Prefix, "/")
 		return homeTopic(name)
+	}
+	if _, waits := query.Kind.(*wire.Query_Wanting); waits {
+		return WantingTopic
 	}
 	return sessionTopic(SessionID(query.GetStream().GetSession()))
 }

@@ -38,6 +38,10 @@ type State struct {
 	Unfit func(SessionID) bool
 	// Unheard, if set, is how long a session has been silent. It is local, and bears only on statistics.
 	Unheard func(SessionID) time.Duration
+	// Wanting is how many records need an heir or soon will, if room is short. Missed, if set, then names their owners.
+	// Both are local, and bear only on surveys.
+	Wanting uint64
+	Missed  func(SessionID) bool
 	// RegionOf, if set, places a site. It is local, and bears only on surveys.
 	RegionOf func(site string) string
 

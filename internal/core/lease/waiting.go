@@ -28,7 +28,7 @@ func (s *State) silent(c *session) bool {
 		return false
 	}
 	unheard := s.Unheard(c.id)
-	return unheard >= expectAfter && unheard < expectUntil
+	return unheard < expectUntil && (unheard >= expectAfter || s.Wanting > 0 && s.Missed != nil && s.Missed(c.id))
 }
 
 // stretches cuts the keys wherever some prefix begins or ends. A certificate with those prefixes

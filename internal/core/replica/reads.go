@@ -62,6 +62,9 @@ func (r *Replica) Serves() bool {
 	return false
 }
 
+// WakeQueries asks the machine again for those that wait on a topic, whose news no command has brought.
+func (r *Replica) WakeQueries(topic string) { r.server.Wake(topic) }
+
 // onQuery tells the leader at once of the first query that wants each commit without delay.
 func (r *Replica) onQuery(c serving.Caller, request *wire.Request) {
 	if request.Stale && request.Eager && !r.server.Eager() {

@@ -66,6 +66,8 @@ type Demand struct {
 	// SuccessorRoom is what members in the succeeding region can still inherit, and SuccessorHeirs
 	// how many of them have room.
 	SuccessorRoom, SuccessorHeirs int
+	// Backing says that members in the planning region have room there.
+	Backing bool
 	// LeftToNearer says that regions with voters of the cell stand by, or did until just now, and this one has none.
 	LeftToNearer bool
 	// OthersRoom and OthersHeirs are what the cell has from members in the planning region that some other planner hears.
@@ -101,6 +103,10 @@ func (d Demand) need() int {
 		return min(d.Records, max(2*d.Largest+1, d.Abroad))
 	}
 	need := Shortfall(d.Records, d.SuccessorRoom, d.SuccessorHeirs)
+	// To leave a cell shifts all of a member's room, which may put other cells short, and so on for ever.
+	if d.Backing && d.SuccessorRoom < d.Records+d.Records/2 {
+		need = max(need, 1)
+	}
 	if d.LeftToNearer && d.starved == 0 {
 		need = 0
 	}

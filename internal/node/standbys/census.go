@@ -30,6 +30,8 @@ type census struct {
 	voters          []string
 	// providedAt is when the regions of its other voters last had heirs for all of each pool. It is empty if this is one of them.
 	providedAt map[string]time.Time
+	// provided says that they have now.
+	provided map[string]bool
 	// filledAt is since when each pool has had records.
 	filledAt map[string]time.Time
 }
@@ -38,6 +40,19 @@ type census struct {
 func waits(pool *wire.Stats_Pool) bool { return pool.Orphans > 0 || len(pool.Waiting) > 0 }
 
 func (c census) waits() bool { return slices.ContainsFunc(slices.Collect(maps.Values(c.pools)), waits) }
+
+// settled reports whether nearer regions provide for all of some pools, and leave a region nothing to do.
+// A pool that has no records in the cell is not provided for, and may get some at any time.
+func (c census) settled(pools map[string]bool, region string) bool {
+	standsBy := func(share *wire.Stats_Pool_Share) bool { return share.Region == region && share.Heirs > 0 }
+	for name := range pools {
+		pool := c.pools[name]
+		if !c.provided[name] || slices.ContainsFunc(pool.Shares, standsBy) || slices.ContainsFunc(pool.Rooms, (*wire.Stats_Pool_Room).GetDraining) {
+			return false
+		}
+	}
+	return len(c.owed) == 0
+}
 
 // place adds to a census where the cell's voters are now.
 func (v *Surveyor) place(cell group.ID, c census) census {
@@ -80,7 +95,7 @@ func (v *Surveyor) record(cell group.ID, stats *wire.Stats, response route.Respo
 
 // noteProvision works out for which pools the near regions, but for the cell's own, have heirs enough.
 func (c *census) noteProvision(near []string, last census) {
-	c.providedAt = map[string]time.Time{}
+	c.providedAt, c.provided = map[string]time.Time{}, map[string]bool{}
 	for name, pool := range c.pools {
 		room, heirs := 0, 0
 		for _, share := range pool.Shares {
@@ -90,8 +105,12 @@ func (c *census) noteProvision(near []string, last census) {
 			}
 		}
 		c.providedAt[name] = last.providedAt[name]
+		// The nearer regions lose none of their time because the cell was asked rarely.
+		if unseen := c.at.Sub(last.at); last.provided[name] && unseen > restPeriod {
+			c.providedAt[name] = last.at.Add(min(unseen, settledPeriod) - restPeriod)
+		}
 		if heirs > 0 && standby.Shortfall(int(pool.Records), room, heirs) == 0 {
-			c.providedAt[name] = c.at
+			c.providedAt[name], c.provided[name] = c.at, true
 		}
 	}
 }

@@ -2,7 +2,7 @@
 //
 // Every node's [Reporter] describes its members to one node of the region. That node's [Surveyor] asks the cells what
 // their pools need, has core/standby work out the plans, and sends back those that have changed. The members' sessions
-// then offer the cells what their plans say.
+// then offer the cells what their plans say. A cell that is about to lack room calls the surveyors, which plan again at once.
 //
 // Nothing here is saved, and no safety rests on it: a cell grants only what a session has offered. Members bring their
 // plans to the next surveyor, and two surveyors in one region cost only some evenness.

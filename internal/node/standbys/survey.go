@@ -25,6 +25,9 @@ const (
 	// owners: manyCells in each survey, or enough to reach all in restPeriod.
 	manyCells  = 16
 	restPeriod = 3 * surveyPeriod
+	// Those that nearer regions provide for are reached in settledPeriod. They call if they lack room.
+	// Should a call be lost, that still leaves a failover within its 15 s.
+	settledPeriod = 8 * surveyPeriod
 	// A region that has no voter of a cell gives those that do nearerFirst to replace heirs that it has lost.
 	nearerFirst = 2 * restPeriod
 	// A cell that has had no leader, or given no answer, for drainsLast may have missed the end of a drain.
@@ -54,23 +57,28 @@ type Surveyor struct {
 	config  Config
 	began   time.Time
 	arrival sleep.Signal
+	called  sleep.Signal
 	// awaited holds the cells that have been asked and have yet to answer.
 	awaited sync.Map
 
 	mu      sync.Mutex
 	members map[uint64]*enrolment
 	cells   map[group.ID]census
+	lines   map[group.ID]line
+	// calling has the cells that lack room, and have not been asked since they said so.
+	calling map[group.ID]bool
 	// heardAt is when a cell last answered, and planFrom when the members of a previous surveyor
 	// have had time to arrive.
 	heardAt, planFrom time.Time
-	// lastAsked is the resting cell whose turn came last, at turnAt.
-	lastAsked group.ID
-	turnAt    time.Time
+	resting, settled  rota
 }
 
 // NewSurveyor returns one without members. Run must run beside it.
 func NewSurveyor(config Config) *Surveyor {
-	return &Surveyor{config: config, began: time.Now(), arrival: sleep.NewSignal(), members: map[uint64]*enrolment{}, cells: map[group.ID]census{}}
+	return &Surveyor{
+		config: config, began: time.Now(), arrival: sleep.NewSignal(), called: sleep.NewSignal(),
+		members: map[uint64]*enrolment{}, cells: map[group.ID]census{}, lines: map[group.ID]line{}, calling: map[group.ID]bool{},
+	}
 }
 
 // Enrol takes a node's report, and answers with the plans that the node does not have.
@@ -114,24 +122,32 @@ func (v *Surveyor) Enrol(site string, members []*wire.PoolMember) {
 
 // Run surveys and plans until ctx ends. Without members it sets no timer.
 func (v *Surveyor) Run(ctx context.Context) {
-	var again <-chan time.Time
+	var again, paused <-chan time.Time
 	for {
+		arrival := v.arrival
+		if paused != nil {
+			arrival = nil
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-v.arrival:
+		case <-v.called:
+			v.answerCalls(ctx)
+			continue
+		case <-paused:
+			paused = nil
+			continue
+		case <-arrival:
 		case <-again:
 		}
 		again = nil
 		if cells := v.scope(time.Now()); len(cells) > 0 {
 			again = time.After(surveyPeriod)
-			pause := time.After(min(surveyPause*time.Duration(1+len(cells)/manyCells), surveyPeriod))
-			v.survey(v.due(cells, time.Now()))
+			paused = time.After(min(surveyPause*time.Duration(1+len(cells)/manyCells), surveyPeriod))
+			answers, asked := v.ask(v.due(cells, time.Now()), false)
+			v.listen(cells)
+			awaitAnswers(answers, asked, surveyWait, v.called)
 			v.replan(cells)
-			select {
-			case <-ctx.Done():
-			case <-pause:
-			}
 		}
 	}
 }
@@ -152,38 +168,57 @@ func (v *Surveyor) scope(now time.Time) []group.ID {
 func (v *Surveyor) due(cells []group.ID, now time.Time) (due []group.ID) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	var resting []group.ID
+	pools := map[string]bool{}
+	for _, e := range v.members {
+		pools[e.Pool] = true
+	}
+	region := v.config.Topology().RegionOf(v.config.Site)
+	var resting, settled []group.ID
 	for _, cell := range cells {
-		if v.cells[cell].resting {
-			resting = append(resting, cell)
-		} else {
+		switch c := v.cells[cell]; {
+		case !c.resting:
 			due = append(due, cell)
+		case c.settled(pools, region):
+			settled = append(settled, cell)
+		default:
+			resting = append(resting, cell)
 		}
 	}
-	share := now.Sub(v.turnAt).Seconds() / restPeriod.Seconds()
-	turns := max(manyCells, int(math.Ceil(min(share, 1)*float64(len(resting)))))
-	next, _ := slices.BinarySearch(resting, v.lastAsked+1)
-	for turn := range min(turns, len(resting)) {
-		v.lastAsked = resting[(next+turn)%len(resting)]
-		due = append(due, v.lastAsked)
+	return slices.Concat(due, v.resting.next(resting, restPeriod, now), v.settled.next(settled, settledPeriod, now))
+}
+
+// rota asks cells in turn. That of the last came at some time.
+type rota struct {
+	last group.ID
+	at   time.Time
+}
+
+// next picks, from cells in rising order, enough to reach all in a period.
+func (r *rota) next(cells []group.ID, period time.Duration, now time.Time) (due []group.ID) {
+	share := now.Sub(r.at).Seconds() / period.Seconds()
+	turns := max(manyCells, int(math.Ceil(min(share, 1)*float64(len(cells)))))
+	first, _ := slices.BinarySearch(cells, r.last+1)
+	for turn := range min(turns, len(cells)) {
+		r.last = cells[(first+turn)%len(cells)]
+		due = append(due, r.last)
 	}
-	v.turnAt = now
+	r.at = now
 	return due
 }
 
-// survey asks the nearest replica of each cell for its pools. A late answer serves the next plan.
-func (v *Surveyor) survey(cells []group.ID) {
-	answers := make(chan struct{}, len(cells))
-	// A cell that is slow to answer is not asked again meanwhile.
+// ask asks the nearest replica of each cell for its pools. A late answer serves the next plan, which one that is urgent calls for.
+func (v *Surveyor) ask(cells []group.ID, urgent bool) (<-chan struct{}, int) {
+	answers, began := make(chan struct{}, len(cells)), time.Now()
+	// A cell that is slow to answer is not asked again meanwhile, unless it has just called.
 	cells = slices.DeleteFunc(cells, func(cell group.ID) bool {
 		_, awaited := v.awaited.LoadOrStore(cell, true)
-		return awaited
+		return awaited && !urgent
 	})
 	owedRegions := v.owedRegions()
 	for _, cell := range cells {
-		stats := &wire.StatsQuery{Survey: true, Prefixes: v.prefixesFor(cell), OwedRegions: owedRegions}
+		stats := &wire.StatsQuery{Survey: true, Prefixes: v.prefixesFor(cell, urgent), OwedRegions: owedRegions}
 		query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: stats}}, Stale: true}
-		v.config.Caller.Start(query.Request(cell), time.Now().Add(answerWait), func(response route.Response, err error) {
+		v.config.Caller.Start(query.Request(cell), began.Add(answerWait), func(response route.Response, err error) {
 			defer func() {
 				v.awaited.Delete(cell)
 				answers <- struct{}{}
@@ -194,13 +229,24 @@ func (v *Surveyor) survey(cells []group.ID) {
 			if answer, err := response.Answer(); err == nil {
 				v.record(cell, answer.GetStats(), response)
 			}
+			if urgent && time.Since(began) >= callWait {
+				v.called.Notify()
+			}
 		})
 	}
-	late := time.After(surveyWait)
-	for range cells {
+	return answers, len(cells)
+}
+
+// awaitAnswers waits for so many answers, but not beyond a time or a call. It leaves the call to be heard again.
+func awaitAnswers(answers <-chan struct{}, count int, wait time.Duration, called sleep.Signal) {
+	late := time.After(wait)
+	for range count {
 		select {
 		case <-answers:
 		case <-late:
+			return
+		case <-called:
+			called.Notify()
 			return
 		}
 	}
@@ -219,16 +265,16 @@ func (v *Surveyor) owedRegions() []string {
 	return slices.Collect(maps.Keys(regions))
 }
 
-// prefixesFor lists the prefixes by which a cell must tell its waiting lots apart, if it had any when last asked.
-func (v *Surveyor) prefixesFor(cell group.ID) []string {
+// prefixesFor lists the prefixes by which a cell must tell its waiting lots apart, if it had any when last asked or has called since.
+func (v *Surveyor) prefixesFor(cell group.ID, called bool) []string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	c, prefixes := v.cells[cell], map[string]bool{}
-	if !c.waits() {
+	if !c.waits() && !called {
 		return nil
 	}
 	for _, e := range v.members {
-		if pool := c.pools[e.Pool]; pool != nil && waits(pool) {
+		if pool := c.pools[e.Pool]; pool != nil && (waits(pool) || called) {
 			for _, prefix := range e.Prefixes {
 				prefixes[prefix] = true
 			}

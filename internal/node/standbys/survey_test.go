@@ -209,3 +209,33 @@ func TestASecondSurveyorGivesItsFewMembersNoMoreCells(t *testing.T) {
 	survey(second)
 	require.GreaterOrEqual(t, len(moved.plan), 20)
 }
+
+func TestAFarCellThatIsProvidedForIsAskedRarely(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		fleet := topologytest.Fleet(slices.Repeat([]int{200}, 15), func(a, b int) time.Duration { return time.Duration(70+10*max(a-b, b-a)) * time.Millisecond })
+		fleet.Settings.SitesPerCell = 5
+		v, wanting := NewSurveyor(newSurveyConfig(t, fleet, "r14-s0")), group.Cell(1, 1)
+		v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r14-s0"}
+		cells, asked := v.config.Caller.Table().Cells(), 0
+		longest := map[group.ID]time.Duration{}
+		for second := range 60 {
+			for _, cell := range v.due(cells, time.Now()) {
+				if second >= 20 {
+					asked++
+					longest[cell] = max(longest[cell], time.Since(v.cells[cell].at))
+				}
+				if _, succeeds := placement.Succession(fleet, v.place(cell, census{}).voters); cell != wanting {
+					v.record(cell, provided(succeeds), led)
+				} else {
+					v.record(cell, provided(), led)
+				}
+			}
+			time.Sleep(surveyPeriod)
+		}
+		t.Logf("%d of %d cells are asked in a second, and each at least every %v", asked/40, len(cells), slices.Max(slices.Collect(maps.Values(longest))))
+		require.Len(t, longest, len(cells))
+		require.Less(t, asked/40, len(cells)/3)
+		require.LessOrEqual(t, longest[wanting], restPeriod)
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(longest))), settledPeriod)
+	})
+}

@@ -219,15 +219,20 @@ func (s *Server) Answer(midBatch bool) {
 		return true
 	})
 	for _, topic := range topics {
-		s.unpark(topic, func(p *parkedQuery) bool {
-			if !s.turns.open() {
-				request := &wire.Request{Query: p.query, WaitMs: uint32(max(p.until-s.now, 0).Milliseconds())}
-				s.inTurn(p.Caller, func() { s.answerOrPark(p.Caller, request) })
-				return true
-			}
-			return s.answer(p.Caller, p.query, true)
-		})
+		s.Wake(topic)
 	}
+}
+
+// Wake answers the queries that wait on a topic, if the machine has news for them.
+func (s *Server) Wake(topic string) {
+	s.unpark(topic, func(p *parkedQuery) bool {
+		if !s.turns.open() {
+			request := &wire.Request{Query: p.query, WaitMs: uint32(max(p.until-s.now, 0).Milliseconds())}
+			s.inTurn(p.Caller, func() { s.answerOrPark(p.Caller, request) })
+			return true
+		}
+		return s.answer(p.Caller, p.query, true)
+	})
 }
 
 // unpark drops the queries of a topic that answered reports to have answered.
