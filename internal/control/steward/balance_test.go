@@ -158,6 +158,8 @@ func TestCellsStaySmallAsTheyGrow(t *testing.T) {
 		"by records":          {6400, 0, 0, []int{5, 5, 5, 5}},
 		"by rate":             {10, 0, 400, []int{5, 5, 5, 5}},
 		"more than is of use": {13000, 24 << 20, 30, slices.Repeat([]int{2}, 10)},
+		"with thin rounds":    {6667, 8500 << 10, 167, []int{5, 5, 5, 5}},
+		"with full rounds":    {6667, 8500 << 10, 260, []int{4, 4, 4, 4, 4}},
 	} {
 		r := newLoadedRegion(times(20, test.rate))
 		r.sites = 20
