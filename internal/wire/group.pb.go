@@ -1774,7 +1774,9 @@ type Heartbeat struct {
 	// One more than the KiB of log that the sender could take at once.
 	RoomKib uint32 `protobuf:"varint,230,opt,name=room_kib,json=roomKib,proto3" json:"room_kib,omitempty"`
 	// The index, own and hashing of the last comparison, unless that has found the sender to be like its group.
-	Compared      *Compared `protobuf:"bytes,330,opt,name=compared,proto3" json:"compared,omitempty"`
+	Compared *Compared `protobuf:"bytes,330,opt,name=compared,proto3" json:"compared,omitempty"`
+	// From a leader that is handing over to the receiver: where commands have lately come from.
+	Writers       []*Heartbeat_Writers `protobuf:"bytes,190,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2190,6 +2192,13 @@ func (x *Heartbeat) GetRoomKib() uint32 {
 func (x *Heartbeat) GetCompared() *Compared {
 	if x != nil {
 		return x.Compared
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetWriters() []*Heartbeat_Writers {
+	if x != nil {
+		return x.Writers
 	}
 	return nil
 }
@@ -4048,6 +4057,58 @@ func (x *ReplicaStatus_Peer) GetExhausted() bool {
 	return false
 }
 
+type Heartbeat_Writers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Commands      uint32                 `protobuf:"varint,2,opt,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat_Writers) Reset() {
+	*x = Heartbeat_Writers{}
+	mi := &file_wire_group_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat_Writers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat_Writers) ProtoMessage() {}
+
+func (x *Heartbeat_Writers) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat_Writers.ProtoReflect.Descriptor instead.
+func (*Heartbeat_Writers) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Heartbeat_Writers) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Heartbeat_Writers) GetCommands() uint32 {
+	if x != nil {
+		return x.Commands
+	}
+	return 0
+}
+
 var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
@@ -4212,7 +4273,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\x97\r\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\x92\x0e\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -4277,7 +4338,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x0eunsynced_index\x18\xd3\x01 \x01(\x04R\runsyncedIndex\x12\"\n" +
 	"\fdurable_mark\x18\xd4\x01 \x01(\bR\vdurableMark\x12\x1a\n" +
 	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKib\x123\n" +
-	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcomparedB\r\n" +
+	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcompared\x12:\n" +
+	"\awriters\x18\xbe\x01 \x03(\v2\x1f.kestrel.wire.Heartbeat.WritersR\awriters\x1a=\n" +
+	"\aWriters\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
+	"\bcommands\x18\x02 \x01(\rR\bcommandsB\r\n" +
 	"\v_copy_indexJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
@@ -4479,7 +4544,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Suspicion)(0),             // 1: kestrel.wire.Suspicion
@@ -4516,9 +4581,10 @@ var file_wire_group_proto_goTypes = []any{
 	(*Abridgement)(nil),        // 32: kestrel.wire.Abridgement
 	(*LogRecord)(nil),          // 33: kestrel.wire.LogRecord
 	(*ReplicaStatus_Peer)(nil), // 34: kestrel.wire.ReplicaStatus.Peer
-	(*Withdrawal)(nil),         // 35: kestrel.wire.Withdrawal
-	(*Dates)(nil),              // 36: kestrel.wire.Dates
-	(*Barrier)(nil),            // 37: kestrel.wire.Barrier
+	(*Heartbeat_Writers)(nil),  // 35: kestrel.wire.Heartbeat.Writers
+	(*Withdrawal)(nil),         // 36: kestrel.wire.Withdrawal
+	(*Dates)(nil),              // 37: kestrel.wire.Dates
+	(*Barrier)(nil),            // 38: kestrel.wire.Barrier
 }
 var file_wire_group_proto_depIdxs = []int32{
 	30, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
@@ -4532,9 +4598,9 @@ var file_wire_group_proto_depIdxs = []int32{
 	8,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	7,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
 	6,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	35, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
-	36, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
-	37, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
+	36, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
+	37, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
+	38, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
 	10, // 14: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
 	31, // 15: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
 	6,  // 16: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
@@ -4554,29 +4620,30 @@ var file_wire_group_proto_depIdxs = []int32{
 	15, // 30: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
 	28, // 31: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
 	25, // 32: kestrel.wire.Heartbeat.compared:type_name -> kestrel.wire.Compared
-	16, // 33: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	4,  // 34: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 35: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	24, // 36: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	22, // 37: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	12, // 38: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	6,  // 39: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	23, // 40: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	25, // 41: kestrel.wire.Checkpoint.compared:type_name -> kestrel.wire.Compared
-	6,  // 42: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	28, // 43: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	1,  // 44: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
-	12, // 45: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	26, // 46: kestrel.wire.Proposal.comparison:type_name -> kestrel.wire.ComparisonStep
-	31, // 47: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	32, // 48: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	27, // 49: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	31, // 50: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	35, // 33: kestrel.wire.Heartbeat.writers:type_name -> kestrel.wire.Heartbeat.Writers
+	16, // 34: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	4,  // 35: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 36: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	24, // 37: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	22, // 38: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	12, // 39: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	6,  // 40: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	23, // 41: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	25, // 42: kestrel.wire.Checkpoint.compared:type_name -> kestrel.wire.Compared
+	6,  // 43: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	28, // 44: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 45: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	12, // 46: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	26, // 47: kestrel.wire.Proposal.comparison:type_name -> kestrel.wire.ComparisonStep
+	31, // 48: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	32, // 49: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	27, // 50: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	31, // 51: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -4592,7 +4659,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
