@@ -7,6 +7,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Deciding that an owner is gone
 
 - [Permits and sponsors](permits.md): today's design, and its comparison with the relays.
+- [A sponsor tells two voters](telling-two-voters.md): fewer keys, and no limit of cells.
 - [A sponsor allows all what several have survived](patience-of-the-crowd.md): how a full machine stopped evicting healthy owners.
 - [Time for work on a lossy way](lossy-ways.md): ending an owner that heavy loss lets renew but not write.
 - [Where the 15 s go](budget-of-a-failover.md): the budget of a failover, and what had overdrawn it.
@@ -44,6 +45,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Making 1% loss cheap](cheap-loss.md): copies with parity, and spare connections.
 - [Why heirs hold no copies](warm-copies.md): the case against sending values in advance.
 - [Who stands by with which cell](standby-planning.md): dividing capacity among cells.
+- [Moving room to the cell that needs it](calling-for-room.md): a gap that does not grow with the cells.
 - [The slowest requests of a failover](slowest-requests.md): stalls of records that do not move.
 - [The last tenths of a second](last-tenths.md): where a site's failover goes beyond its floor, and the limits of the rest.
 - [The pause in a handoff](handoff.md): planned moves to far controllers.
@@ -82,6 +84,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Scale
 
 - [How many sites a cell stores](cell-size.md): small cells against large.
+- [Where splitting ends](where-splitting-ends.md): a floor that keeps rounds full.
 - [Where the time goes](where-the-time-goes.md): 0.7.0 on 500 machines, beside its limit.
 - [Can every site have its own cell?](a-cell-for-each-site.md): what a cell costs.
 - [Can the values leave the voters?](values-off-the-voters.md): it works, and gains no more than small cells.
@@ -122,6 +125,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Whole records, bundles and successors](whole-records.md): creates, requests and upgrades of controllers.
 - [Controllers in other languages: a sidecar](sidecar.md): Python and Java behind the Go client.
 - [One leader](one-leader.md): an election that leaves time to stop.
+- [Where a cell is led from](leaders-near-writers.md): following the writers, and coming to rest.
 - [Stopping a program when `hold` cannot](guarding-programs.md): the guard process.
 - [One rule for the threads of the Python and Java libraries](threads-of-the-libraries.md): what an exception may cost.
 - [The feed](feed.md): history on disk, and cursors across homes.
@@ -135,6 +139,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Ages and completeness without wall clocks](search-ages.md): proving that a report is fresh.
 - [The cost of asking for the time](search-time.md): witnesses, timekeepers and near clocks.
 - [Where a site's hosts are listed](search-inventory.md): remembering silent hosts.
+- [Who asks all cells](canvassers.md): finding a moved host or home.
 - [What no search can know](search-limits.md): the arguments behind its assumptions.
 - [What search costs](search-cost.md): messages, scans and rationing.
 - [Placing work without collisions](search-placement.md): spreads, totals and reservations.
