@@ -65,6 +65,9 @@ type Controller struct {
 	// Undoing, if set, is called when a request is to be cancelled, before its call returns or asks again. That receipt is needed
 	// until over is true, which never comes if the session ends first. It must neither wait nor use the session or its leases.
 	Undoing func(receipt Receipt, over bool)
+	// Failed has the receipts of an earlier process that [Client.Cancel] could not cancel in time. The session accepts no
+	// unasked grant of their records, which it may owe to those acquires, until [Session.Cancel] has succeeded for each.
+	Failed []Receipt
 }
 
 // Event is a change to one lease.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -134,4 +135,37 @@ func (c *Client) Cancel(ctx context.Context, receipt Receipt) error {
 		_, err := api.Cancel(ctx, request)
 		return err
 	})
+}
+
+// Cancel is [Client.Cancel] for a receipt of [Controller.Failed]. The session takes the record's later grants again,
+// unless the error is one that a repeat may mend.
+func (s *Session) Cancel(ctx context.Context, receipt Receipt) error {
+	var record Record
+	err := s.client.Cancel(ctx, receipt)
+	if err == nil {
+		// A grant that the cancel has recalled may still be on its way. Its fence is no higher than the record's is now.
+		record, err = s.client.Get(ctx, receipt.Key)
+	}
+	if errors.Is(err, ErrNotFound) {
+		err = nil
+	}
+	if passing(err) || errors.Is(err, ErrUnknown) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.unlock()
+	s.noteReturn(receipt.Key, record.Fence)
+	s.failed[receipt.Key] = slices.DeleteFunc(s.failed[receipt.Key], func(other Receipt) bool { return other == receipt })
+	if len(s.failed[receipt.Key]) == 0 {
+		delete(s.failed, receipt.Key)
+	}
+	return err
+}
+
+func byRecord(receipts []Receipt) map[string][]Receipt {
+	found := map[string][]Receipt{}
+	for _, receipt := range receipts {
+		found[receipt.Key] = append(found[receipt.Key], receipt)
+	}
+	return found
 }

@@ -221,8 +221,7 @@ func (c *connection) open(r *request) error {
 	if r.Revision > 0 {
 		controller.Asking, controller.Undoing = c.giveReceipt, c.tellUndoing
 	}
-	cancelled := c.cancelUnanswered(r.Unanswered)
-	c.awaitCancels(cancelled)
+	controller.Failed = c.cancelBeforeOpening(c.Client, parseReceipts(r.Unanswered))
 	opened, err := c.Client.Open(ctx, controller)
 	if err != nil {
 		return err
@@ -236,7 +235,7 @@ func (c *connection) open(r *request) error {
 	c.calls.Go(func() { s.beliefs.keepDeadline(c.life, opened) })
 	c.calls.Go(func() { c.endWith(s.program) })
 	if len(r.Unanswered) > 0 {
-		c.calls.Go(func() { c.confirmCancels(cancelled) })
+		c.calls.Go(func() { c.cancelAfterOpening(opened, controller.Failed) })
 	}
 	return nil
 }

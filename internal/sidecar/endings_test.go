@@ -81,8 +81,7 @@ func aBundleGoesBackWithTheLastOfItsCalls(s scene) {
 	p.event("recalled")
 }
 
-// This is a known issue: the cell takes all of a session's records with one label for one bundle.
-func aWithdrawalStillRecallsAnEarlierLeaseWithTheLabel(s scene) {
+func aWithdrawalSparesAnEarlierLeaseWithTheLabel(s scene) {
 	_, err := s.rival(client.Controller{Capacity: 100}).CreateBundle(s.Context(), s.name, map[string][]byte{s.key: {1}, s.key + "2": {2}})
 	require.NoError(s, err)
 	p := s.program(10 * time.Second)
@@ -94,7 +93,10 @@ func aWithdrawalStillRecallsAnEarlierLeaseWithTheLabel(s scene) {
 	}
 	p.event("released")
 	p.event("released")
-	require.Equal(s, own.Key, p.event("recalled").Key)
+	s.AwaitOwner(s.key+"2", "rival-"+s.name+"@r0-s0")
+	answer, events := p.answer(p.send("put", own.with(object{})))
+	require.Empty(s, answer.Error)
+	require.NotContains(s, events, "recalled "+own.Key)
 }
 
 func aWithdrawalSparesTheLeaseOfACallThatIsRunning(s scene) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -56,20 +57,25 @@ func copyMessages(send, receive func(any) error) (err error) {
 	return err
 }
 
-func TestARecordThatIsDealtBeforeItsCancelStillStaysWithTheFailedCaller(t *testing.T) {
+func TestARecordThatIsDealtBeforeItsCancelNeverReachesTheFailedCaller(t *testing.T) {
 	s, machine, first, lease := contest(t)
 	receipt := s.awaitGrant(first, lease)
 	require.NoError(t, first.socket.Close())
 	s.AwaitOwner(s.key, "")
+	unowned := s.record().Fence
 
 	held, letThrough := context.WithCancel(t.Context())
 	defer letThrough()
 	socket, _ := serve(t, holdCancels(held, t, machine.Client))
 	next := connect(t, socket).open(object{"name": "waiter", "pool": "waiters", "capacity": 1, "ttl_ms": 10_000, "revision": 1, "unanswered": []string{receipt}})
-	inherited := next.event("granted").Leases[0]
-	require.Equal(t, s.key, inherited.Key)
+	// It has been dealt, given back and dealt again.
+	require.Eventually(t, func() bool { return s.record().Fence > unowned+1 }, patience, 10*time.Millisecond)
 	letThrough()
 	next.event("cancelled")
-	next.must("put", inherited.with(object{"value": []byte("written by the failed caller")}))
-	require.Equal(t, []string{"waiter@r0-s0", "waiters"}, []string{s.record().Owner, s.record().Pool})
+	s.AwaitOwner(s.key, "")
+	require.Empty(t, s.record().Pool)
+
+	answer, events := next.answer(next.send("acquire", object{"key": s.key}))
+	require.Empty(t, answer.Error)
+	require.Equal(t, []string{"asking ", "granted "}, events)
 }

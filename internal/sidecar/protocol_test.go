@@ -47,7 +47,7 @@ func TestProtocol(t *testing.T) {
 		"withdraw-twice": aLeaseGoesBackWithTheLastOfItsCalls,
 		"withdraw-late":  aWithdrawalSparesTheLeaseOfACallThatIsRunning,
 		"withdraw-mates": aBundleGoesBackWithTheLastOfItsCalls,
-		"withdraw-label": aWithdrawalStillRecallsAnEarlierLeaseWithTheLabel,
+		"withdraw-label": aWithdrawalSparesAnEarlierLeaseWithTheLabel,
 		"withdraw-held":  aWithdrawalLeavesWhatWasHeldBefore,
 		"large-bundle":   aLargeBundlesValuesGoAhead,
 		"stop-in-work":   aStoppingSidecarWaitsForTheWork,

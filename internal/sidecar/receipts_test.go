@@ -36,11 +36,19 @@ func TestNoReceiptFollowsItsCallsAnswer(t *testing.T) {
 	require.Contains(t, lines[len(lines)-1], `"id":7`)
 }
 
+type deadCell struct{}
+
+func (deadCell) Cancel(ctx context.Context, _ client.Receipt) error {
+	<-ctx.Done()
+	return client.ErrUnknown
+}
+
 func TestCancelsInADeadCellLeaveTimeToOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for timeout, wait := range map[time.Duration]time.Duration{2 * time.Second: time.Second, 14 * time.Second: cancelPatience} {
-			c, began := &connection{Server: &Server{Timeout: timeout}}, time.Now()
-			c.awaitCancels(make(chan struct{}))
+			c, began := &connection{Server: &Server{Timeout: timeout}, life: t.Context()}, time.Now()
+			receipts := []client.Receipt{{Key: "dead/1"}}
+			require.Equal(t, receipts, c.cancelBeforeOpening(deadCell{}, receipts))
 			require.Equal(t, wait, time.Since(began))
 		}
 	})

@@ -2595,9 +2595,9 @@ type Grant struct {
 	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For MOVING: how much of the session's capacity has left with the records that it had inherited.
 	Inherited uint32 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	// The cell waits for Attach.heard to reach this grant. See SavedRecord.unheard.
+	// The cell waits for Attach.heard to reach this grant. See Provisional.unheard.
 	Unheard bool `protobuf:"varint,14,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	// Only a renewal after its delivery counts as that. See Before.handed_by.
+	// Only a renewal after its delivery counts as that. See Provisional.handed_by.
 	AwaitsRenewal bool `protobuf:"varint,15,opt,name=awaits_renewal,json=awaitsRenewal,proto3" json:"awaits_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5453,7 +5453,8 @@ type SavedRecord struct {
 	Orphan bool `protobuf:"varint,17,opt,name=orphan,proto3" json:"orphan,omitempty"`
 	// The acquire to which the record owes its origin, unless that is the owner's.
 	Acquired uint64 `protobuf:"fixed64,18,opt,name=acquired,proto3" json:"acquired,omitempty"`
-	// Nobody has written since that acquire, so its cancel puts back what is in `before`.
+	// Nobody has written since that acquire, so its cancel puts back what is in `before`. From format 8 it stands for
+	// a `pending` with only that acquire, of a record that was free.
 	Provisional bool `protobuf:"varint,19,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// For an unowned record of a bundle: the session that last held it.
 	LastOwner uint64 `protobuf:"fixed64,20,opt,name=last_owner,json=lastOwner,proto3" json:"last_owner,omitempty"`
@@ -5486,6 +5487,8 @@ type SavedRecord struct {
 	FormerPool *string `protobuf:"bytes,35,opt,name=former_pool,json=formerPool,proto3,oneof" json:"former_pool,omitempty"`
 	// What a pushed grant overwrote, and the end of its session puts back, until the owner has heard of it.
 	Unheard *Before `protobuf:"bytes,36,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// From format 8, in place of `before`, `former_pool` and `unheard`.
+	Pending *Pending `protobuf:"bytes,37,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The last change of labels, unless an event has told of it since.
 	Relabelling   *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5767,6 +5770,13 @@ func (x *SavedRecord) GetUnheard() *Before {
 	return nil
 }
 
+func (x *SavedRecord) GetPending() *Pending {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
 func (x *SavedRecord) GetRelabelling() *Relabelling {
 	if x != nil {
 		return x.Relabelling
@@ -5774,7 +5784,219 @@ func (x *SavedRecord) GetRelabelling() *Relabelling {
 	return nil
 }
 
-// Before is what a grant overwrote of a record.
+// Pending is what a record keeps of the grants that have not been accepted.
+type Pending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Grants []*Provisional `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Where a rejected grant took the record from, if it has yet to leave its holder. Only `bundle` and `last_owner` are set.
+	Rejoins       *Provisional `protobuf:"bytes,2,opt,name=rejoins,proto3" json:"rejoins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pending) Reset() {
+	*x = Pending{}
+	mi := &file_wire_cell_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pending) ProtoMessage() {}
+
+func (x *Pending) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pending.ProtoReflect.Descriptor instead.
+func (*Pending) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Pending) GetGrants() []*Provisional {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Pending) GetRejoins() *Provisional {
+	if x != nil {
+		return x.Rejoins
+	}
+	return nil
+}
+
+// Provisional is a grant that has not been accepted, with what it overwrote. What is absent is no longer its to put back.
+type Provisional struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero if the grant came unasked.
+	Acquire   uint64  `protobuf:"fixed64,1,opt,name=acquire,proto3" json:"acquire,omitempty"`
+	Pool      *string `protobuf:"bytes,2,opt,name=pool,proto3,oneof" json:"pool,omitempty"`
+	LastOwner *uint64 `protobuf:"fixed64,3,opt,name=last_owner,json=lastOwner,proto3,oneof" json:"last_owner,omitempty"`
+	Bundle    *string `protobuf:"bytes,4,opt,name=bundle,proto3,oneof" json:"bundle,omitempty"`
+	Origin    *string `protobuf:"bytes,5,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
+	// With the origin: the acquire to which it was owed.
+	Acquired uint64 `protobuf:"fixed64,6,opt,name=acquired,proto3" json:"acquired,omitempty"`
+	// For an acquire: the origin of its caller, which a cancel never puts back.
+	Caller string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The record has had no other lease since, and has not been left without an owner.
+	Current bool `protobuf:"varint,8,opt,name=current,proto3" json:"current,omitempty"`
+	// The controller has yet to hear of the grant.
+	Unheard bool `protobuf:"varint,9,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// The fences of a lot that was granted in one step, or zero.
+	FirstFence uint64 `protobuf:"varint,10,opt,name=first_fence,json=firstFence,proto3" json:"first_fence,omitempty"`
+	LastFence  uint64 `protobuf:"varint,11,opt,name=last_fence,json=lastFence,proto3" json:"last_fence,omitempty"`
+	// Some of that lot has changed pools unasked, so a cancel does not take it back.
+	Handed bool `protobuf:"varint,12,opt,name=handed,proto3" json:"handed,omitempty"`
+	// As in SavedRecord.
+	TakenFrom     uint64 `protobuf:"fixed64,13,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
+	HandedBy      uint64 `protobuf:"fixed64,14,opt,name=handed_by,json=handedBy,proto3" json:"handed_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Provisional) Reset() {
+	*x = Provisional{}
+	mi := &file_wire_cell_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Provisional) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Provisional) ProtoMessage() {}
+
+func (x *Provisional) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Provisional.ProtoReflect.Descriptor instead.
+func (*Provisional) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Provisional) GetAcquire() uint64 {
+	if x != nil {
+		return x.Acquire
+	}
+	return 0
+}
+
+func (x *Provisional) GetPool() string {
+	if x != nil && x.Pool != nil {
+		return *x.Pool
+	}
+	return ""
+}
+
+func (x *Provisional) GetLastOwner() uint64 {
+	if x != nil && x.LastOwner != nil {
+		return *x.LastOwner
+	}
+	return 0
+}
+
+func (x *Provisional) GetBundle() string {
+	if x != nil && x.Bundle != nil {
+		return *x.Bundle
+	}
+	return ""
+}
+
+func (x *Provisional) GetOrigin() string {
+	if x != nil && x.Origin != nil {
+		return *x.Origin
+	}
+	return ""
+}
+
+func (x *Provisional) GetAcquired() uint64 {
+	if x != nil {
+		return x.Acquired
+	}
+	return 0
+}
+
+func (x *Provisional) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Provisional) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *Provisional) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
+func (x *Provisional) GetFirstFence() uint64 {
+	if x != nil {
+		return x.FirstFence
+	}
+	return 0
+}
+
+func (x *Provisional) GetLastFence() uint64 {
+	if x != nil {
+		return x.LastFence
+	}
+	return 0
+}
+
+func (x *Provisional) GetHanded() bool {
+	if x != nil {
+		return x.Handed
+	}
+	return false
+}
+
+func (x *Provisional) GetTakenFrom() uint64 {
+	if x != nil {
+		return x.TakenFrom
+	}
+	return 0
+}
+
+func (x *Provisional) GetHandedBy() uint64 {
+	if x != nil {
+		return x.HandedBy
+	}
+	return 0
+}
+
+// Before is what a grant overwrote of a record, up to format 7.
 type Before struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Pool      string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -5792,7 +6014,7 @@ type Before struct {
 
 func (x *Before) Reset() {
 	*x = Before{}
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5804,7 +6026,7 @@ func (x *Before) String() string {
 func (*Before) ProtoMessage() {}
 
 func (x *Before) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5817,7 +6039,7 @@ func (x *Before) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Before.ProtoReflect.Descriptor instead.
 func (*Before) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{47}
+	return file_wire_cell_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Before) GetPool() string {
@@ -5915,7 +6137,7 @@ type SavedSession struct {
 
 func (x *SavedSession) Reset() {
 	*x = SavedSession{}
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5927,7 +6149,7 @@ func (x *SavedSession) String() string {
 func (*SavedSession) ProtoMessage() {}
 
 func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5940,7 +6162,7 @@ func (x *SavedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
 func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{48}
+	return file_wire_cell_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SavedSession) GetController() *Controller {
@@ -6164,7 +6386,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6176,7 +6398,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[49]
+	mi := &file_wire_cell_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6189,7 +6411,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{49}
+	return file_wire_cell_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SavedCell) GetFence() uint64 {
@@ -6358,7 +6580,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6370,7 +6592,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[50]
+	mi := &file_wire_cell_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6383,7 +6605,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{50}
+	return file_wire_cell_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SavedReceipts) GetIds() []uint64 {
@@ -6427,7 +6649,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[51]
+	mi := &file_wire_cell_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6439,7 +6661,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[51]
+	mi := &file_wire_cell_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6510,7 +6732,7 @@ type Stats_Holdings struct {
 
 func (x *Stats_Holdings) Reset() {
 	*x = Stats_Holdings{}
-	mi := &file_wire_cell_proto_msgTypes[52]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +6744,7 @@ func (x *Stats_Holdings) String() string {
 func (*Stats_Holdings) ProtoMessage() {}
 
 func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[52]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6575,7 +6797,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[53]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6587,7 +6809,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[53]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6670,7 +6892,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[54]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6682,7 +6904,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[54]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6766,7 +6988,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[55]
+	mi := &file_wire_cell_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6778,7 +7000,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[55]
+	mi := &file_wire_cell_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6864,7 +7086,7 @@ type Stats_Pool_Share struct {
 
 func (x *Stats_Pool_Share) Reset() {
 	*x = Stats_Pool_Share{}
-	mi := &file_wire_cell_proto_msgTypes[56]
+	mi := &file_wire_cell_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6876,7 +7098,7 @@ func (x *Stats_Pool_Share) String() string {
 func (*Stats_Pool_Share) ProtoMessage() {}
 
 func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[56]
+	mi := &file_wire_cell_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +7153,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[57]
+	mi := &file_wire_cell_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6943,7 +7165,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[57]
+	mi := &file_wire_cell_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6983,7 +7205,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[58]
+	mi := &file_wire_cell_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6995,7 +7217,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[58]
+	mi := &file_wire_cell_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7008,7 +7230,7 @@ func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession_Notice.ProtoReflect.Descriptor instead.
 func (*SavedSession_Notice) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{48, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *SavedSession_Notice) GetPosition() uint64 {
@@ -7594,7 +7816,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\xfd\b\n" +
+	" \x01(\bR\vsharesLease\"\xae\t\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7639,10 +7861,38 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\taddressed\x18\" \x01(\bR\taddressed\x12$\n" +
 	"\vformer_pool\x18# \x01(\tH\x01R\n" +
 	"formerPool\x88\x01\x01\x12.\n" +
-	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheard\x12<\n" +
+	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheard\x12/\n" +
+	"\apending\x18% \x01(\v2\x15.kestrel.wire.PendingR\apending\x12<\n" +
 	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabellingB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
-	"\f_former_pool\"\xc5\x01\n" +
+	"\f_former_pool\"q\n" +
+	"\aPending\x121\n" +
+	"\x06grants\x18\x01 \x03(\v2\x19.kestrel.wire.ProvisionalR\x06grants\x123\n" +
+	"\arejoins\x18\x02 \x01(\v2\x19.kestrel.wire.ProvisionalR\arejoins\"\xc8\x03\n" +
+	"\vProvisional\x12\x18\n" +
+	"\aacquire\x18\x01 \x01(\x06R\aacquire\x12\x17\n" +
+	"\x04pool\x18\x02 \x01(\tH\x00R\x04pool\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"last_owner\x18\x03 \x01(\x06H\x01R\tlastOwner\x88\x01\x01\x12\x1b\n" +
+	"\x06bundle\x18\x04 \x01(\tH\x02R\x06bundle\x88\x01\x01\x12\x1b\n" +
+	"\x06origin\x18\x05 \x01(\tH\x03R\x06origin\x88\x01\x01\x12\x1a\n" +
+	"\bacquired\x18\x06 \x01(\x06R\bacquired\x12\x16\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\x12\x18\n" +
+	"\acurrent\x18\b \x01(\bR\acurrent\x12\x18\n" +
+	"\aunheard\x18\t \x01(\bR\aunheard\x12\x1f\n" +
+	"\vfirst_fence\x18\n" +
+	" \x01(\x04R\n" +
+	"firstFence\x12\x1d\n" +
+	"\n" +
+	"last_fence\x18\v \x01(\x04R\tlastFence\x12\x16\n" +
+	"\x06handed\x18\f \x01(\bR\x06handed\x12\x1d\n" +
+	"\n" +
+	"taken_from\x18\r \x01(\x06R\ttakenFrom\x12\x1b\n" +
+	"\thanded_by\x18\x0e \x01(\x06R\bhandedByB\a\n" +
+	"\x05_poolB\r\n" +
+	"\v_last_ownerB\t\n" +
+	"\a_bundleB\t\n" +
+	"\a_origin\"\xc5\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
@@ -7759,7 +8009,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -7813,133 +8063,138 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Recall)(nil),              // 49: kestrel.wire.Recall
 	(*Claim)(nil),               // 50: kestrel.wire.Claim
 	(*SavedRecord)(nil),         // 51: kestrel.wire.SavedRecord
-	(*Before)(nil),              // 52: kestrel.wire.Before
-	(*SavedSession)(nil),        // 53: kestrel.wire.SavedSession
-	(*SavedCell)(nil),           // 54: kestrel.wire.SavedCell
-	(*SavedReceipts)(nil),       // 55: kestrel.wire.SavedReceipts
-	(*Stats_Lots)(nil),          // 56: kestrel.wire.Stats.Lots
-	(*Stats_Holdings)(nil),      // 57: kestrel.wire.Stats.Holdings
-	(*Stats_Attached)(nil),      // 58: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 59: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 60: kestrel.wire.Stats.Pool.Room
-	(*Stats_Pool_Share)(nil),    // 61: kestrel.wire.Stats.Pool.Share
-	(*Deal_Heir)(nil),           // 62: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 63: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 64: kestrel.wire.Shortage
-	(*Quotas)(nil),              // 65: kestrel.wire.Quotas
-	(*Touch)(nil),               // 66: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 67: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 68: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 69: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 70: kestrel.wire.HostList
-	(*Episode)(nil),             // 71: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 72: kestrel.wire.QuotaUse
+	(*Pending)(nil),             // 52: kestrel.wire.Pending
+	(*Provisional)(nil),         // 53: kestrel.wire.Provisional
+	(*Before)(nil),              // 54: kestrel.wire.Before
+	(*SavedSession)(nil),        // 55: kestrel.wire.SavedSession
+	(*SavedCell)(nil),           // 56: kestrel.wire.SavedCell
+	(*SavedReceipts)(nil),       // 57: kestrel.wire.SavedReceipts
+	(*Stats_Lots)(nil),          // 58: kestrel.wire.Stats.Lots
+	(*Stats_Holdings)(nil),      // 59: kestrel.wire.Stats.Holdings
+	(*Stats_Attached)(nil),      // 60: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 61: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 62: kestrel.wire.Stats.Pool.Room
+	(*Stats_Pool_Share)(nil),    // 63: kestrel.wire.Stats.Pool.Share
+	(*Deal_Heir)(nil),           // 64: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 65: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 66: kestrel.wire.Shortage
+	(*Quotas)(nil),              // 67: kestrel.wire.Quotas
+	(*Touch)(nil),               // 68: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 69: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 70: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 71: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 72: kestrel.wire.HostList
+	(*Episode)(nil),             // 73: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 74: kestrel.wire.QuotaUse
 }
 var file_wire_cell_proto_depIdxs = []int32{
-	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
-	47, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
-	47, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
-	48, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
-	49, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	64, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	65, // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
-	7,  // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
-	10, // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
-	12, // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
-	13, // 10: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
-	14, // 11: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
-	15, // 12: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
-	16, // 13: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
-	17, // 14: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	20, // 15: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	22, // 16: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	21, // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
-	11, // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
-	19, // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	66, // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	67, // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
-	18, // 22: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
-	8,  // 23: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 24: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 25: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 26: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17, // 27: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,  // 28: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	44, // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	24, // 30: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 31: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	25, // 32: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	43, // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	43, // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	25, // 35: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	68, // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	2,  // 37: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	27, // 38: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	28, // 39: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	29, // 40: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	35, // 41: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	36, // 42: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	69, // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	30, // 44: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
-	29, // 45: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
-	29, // 46: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
-	37, // 47: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
-	17, // 48: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,  // 49: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	43, // 50: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	38, // 51: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	25, // 52: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	40, // 53: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	42, // 54: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	44, // 55: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	70, // 56: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	37, // 57: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
-	39, // 58: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
-	3,  // 59: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	38, // 60: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	41, // 61: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
-	17, // 62: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	24, // 63: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	43, // 64: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	59, // 65: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	58, // 66: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	71, // 67: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	57, // 68: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	72, // 69: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,  // 70: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	34, // 71: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
-	51, // 72: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	46, // 73: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	45, // 74: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	47, // 75: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	70, // 76: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	34, // 77: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
-	9,  // 78: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	62, // 79: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 80: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	50, // 81: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	50, // 82: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	52, // 83: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	52, // 84: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
-	41, // 85: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
-	9,  // 86: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	63, // 87: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	64, // 88: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 89: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 90: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	65, // 91: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	50, // 92: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
-	56, // 93: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 94: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	61, // 95: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	60, // 96: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	56, // 97: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25, // 98: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	6,   // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
+	47,  // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
+	47,  // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
+	48,  // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
+	49,  // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
+	66,  // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	67,  // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
+	7,   // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
+	10,  // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
+	12,  // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
+	13,  // 10: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
+	14,  // 11: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
+	15,  // 12: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
+	16,  // 13: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
+	17,  // 14: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
+	20,  // 15: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	22,  // 16: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	21,  // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	11,  // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
+	19,  // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
+	68,  // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	69,  // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	18,  // 22: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
+	8,   // 23: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,   // 24: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,   // 25: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,   // 26: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17,  // 27: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,   // 28: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	44,  // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	24,  // 30: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,   // 31: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	25,  // 32: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	43,  // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	43,  // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	25,  // 35: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	70,  // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	2,   // 37: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	27,  // 38: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	28,  // 39: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	29,  // 40: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	35,  // 41: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	36,  // 42: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	71,  // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	30,  // 44: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
+	29,  // 45: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
+	29,  // 46: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
+	37,  // 47: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
+	17,  // 48: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,   // 49: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	43,  // 50: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	38,  // 51: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	25,  // 52: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	40,  // 53: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	42,  // 54: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	44,  // 55: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	72,  // 56: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	37,  // 57: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
+	39,  // 58: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
+	3,   // 59: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	38,  // 60: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	41,  // 61: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
+	17,  // 62: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24,  // 63: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	43,  // 64: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	61,  // 65: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	60,  // 66: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	73,  // 67: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	59,  // 68: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	74,  // 69: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,   // 70: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	34,  // 71: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
+	51,  // 72: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	46,  // 73: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	45,  // 74: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	47,  // 75: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	72,  // 76: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	34,  // 77: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
+	9,   // 78: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	64,  // 79: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,   // 80: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	50,  // 81: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	50,  // 82: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	54,  // 83: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	54,  // 84: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	52,  // 85: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
+	41,  // 86: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
+	53,  // 87: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
+	53,  // 88: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
+	9,   // 89: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	65,  // 90: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	66,  // 91: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17,  // 92: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17,  // 93: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	67,  // 94: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	50,  // 95: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
+	58,  // 96: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,   // 97: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	63,  // 98: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	62,  // 99: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	58,  // 100: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25,  // 101: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -7988,13 +8243,14 @@ func file_wire_cell_proto_init() {
 	file_wire_cell_proto_msgTypes[26].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[42].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[46].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 		s.passLot(r.unownedLot(), c)
 		result.Code = wire.Code_QUEUED
 	default:
-		s.grantLabelled(r, mine.claim, acquired, acquire.Bundle)
+		s.offerLease(r, mine.claim, acquired, acquire.Bundle)
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 	}
 }
@@ -331,5 +331,5 @@ func (s *State) pass(r *record, to claim) {
 			label = w.bundle
 		}
 	}
-	s.push(r, func() { s.grantLabelled(r, to, passed, label) })
+	s.offerLease(r, to, passed, label)
 }

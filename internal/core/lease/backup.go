@@ -100,6 +100,7 @@ func (s *State) revive(h *home, step *wire.MoveStep) *wire.Result {
 		return failure(wire.Code_WRONG_CELL, "home %q is not frozen for that cell", step.Home)
 	}
 	for _, r := range s.recordsOf(h, maxRecords) {
+		s.closeGrant(r)
 		s.reindex(r, func() {
 			if owner := r.parked.owner; owner != nil && r.bundle != "" {
 				r.edit().lastOwner = SessionID(owner.Session)

@@ -137,7 +137,7 @@ func (s *State) gather(mates []*record, from SessionID) {
 
 // arrived follows the grants of a lot.
 func (s *State) arrived(lot []*record) {
-	s.keepPool(lot)
+	s.nameStep(lot)
 	for _, r := range lot {
 		r.together = len(lot) > 1 && r.held() && s.has(bundleLots)
 		switch {

@@ -113,7 +113,7 @@ func (s *State) plainLot(r *record) (lot []*record, keeper *session) {
 		_, keeper = s.orphanedLot(r)
 	}
 	if s.queueComesFirst(lot) || slices.ContainsFunc(lot, func(mate *record) bool {
-		return mate.next.to != 0 || mate.gathering || mate.pool != r.pool
+		return mate.next.to != 0 || mate.gathering || mate.pool != r.pool || mate.rejoins()
 	}) {
 		return nil, nil
 	}

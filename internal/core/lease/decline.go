@@ -2,31 +2,34 @@ package lease
 
 import "slices"
 
-// A grant puts a record in its owner's pool, though it may have been handed to a controller that has no use for it.
-// So a pushed record keeps its former pool until it is taken up, and a decline puts it back there. The client declines
-// in its release. For a session that has said beforehand that it declines, the cell does so when the lease ends without one.
+// A record may be handed to a controller that has no use for it. The client declines that grant in its release. For a
+// session that has said beforehand that it declines, the cell does so when the lease ends without one.
 
-// decline puts a pushed record back in the pool that it came from, with all that came or leaves with it,
-// unless some of that has been written. The rest of a lot in another pool would be another lot.
+// decline rejects the grants that have brought a record, and those with some fences, into their owner's pool unasked.
 func (s *State) decline(r *record, fences []uint64) {
-	lot := matching(s.leavingLot(r), func(mate *record) bool {
-		return mate == r || slices.Contains(fences, uint64(mate.fence)) || r.together && (mate.together || mate.gathering)
-	})
-	if slices.ContainsFunc(lot, func(mate *record) bool { return mate.formerPool == nil }) {
+	if !s.has(provisionalGrants) {
+		s.decline070(r, fences)
 		return
 	}
-	for _, mate := range lot {
-		s.reindex(mate, func() { mate.edit().pool, mate.edit().formerPool = *mate.formerPool, nil })
-		s.outlastCancel(mate)
+	for _, mate := range s.heldLot(r) {
+		if (mate == r || slices.Contains(fences, uint64(mate.fence))) && mate.changedPoolUnasked() {
+			s.rejectStep(mate, len(mate.pending.Grants)-1, allParts, allParts, anyRecord)
+		}
 	}
+}
+
+// changedPoolUnasked reports whether a decline would take a record back to another pool.
+func (r *record) changedPoolUnasked() bool {
+	g := currentOf(r.pending)
+	return r.formerPool != nil || g != nil && g.Acquire == 0 && g.Pool != nil
 }
 
 // stray reports whether a record's owner declines it: nothing of its lot was asked for, or has been taken up.
 func (s *State) stray(r *record) bool {
-	if r.formerPool == nil || !r.owner.Controller.Declines {
+	if !r.changedPoolUnasked() || !r.owner.Controller.Declines {
 		return false
 	}
-	return !slices.ContainsFunc(s.heldLot(r), func(mate *record) bool { return mate.owner.acquire != 0 || mate.formerPool == nil })
+	return !slices.ContainsFunc(s.heldLot(r), func(mate *record) bool { return mate.owner.acquire != 0 || !mate.changedPoolUnasked() })
 }
 
 // declineStray comes before a lease ends that its owner has not released.
@@ -48,7 +51,7 @@ func (s *State) declineStrays(c *session) {
 	}
 	var pushed []*record
 	c.records.Ascend(func(r *record) bool {
-		if r.formerPool != nil {
+		if r.changedPoolUnasked() {
 			pushed = append(pushed, r)
 		}
 		return true

@@ -63,6 +63,10 @@ func replay(t *testing.T, release string, format replica.Format) (cells []*testC
 	return cells
 }
 
+func TestEntriesOf070KeepTheirMeaning(t *testing.T) {
+	require.NotEmpty(t, replay(t, "0.7.0", replica.Format070))
+}
+
 func TestEntriesOf060KeepTheirMeaning(t *testing.T) {
 	require.NotEmpty(t, replay(t, "0.6.0", replica.Format060))
 }

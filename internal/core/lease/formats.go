@@ -146,3 +146,9 @@ const (
 	// An attach that lacks the session's own address is told it.
 	returnedAddresses
 )
+
+// The changes of release 0.8.0.
+const (
+	// A record keeps a list of the grants that have not been accepted, and any of them can be rejected.
+	provisionalGrants = change(replica.Format080)
+)

@@ -59,7 +59,7 @@ func (s *State) misaddressed(c *session, ready func(SessionID) bool) iter.Seq2[[
 	return func(yield func([]*record, *session) bool) {
 		seen := map[lotName]bool{}
 		for _, r := range inKeyOrder(c.unheard) {
-			giver := SessionID(r.unheard.HandedBy)
+			giver := r.handedBy()
 			if giver == 0 || !r.addressed || r.next.to != 0 || seen[r.lotName()] {
 				continue
 			}

@@ -150,12 +150,16 @@ func (s *State) serve(h *home) {
 				}
 			}
 		})
+		if !r.held() {
+			s.adoptGrantsOf([]*record{r})
+		}
 		// A deal decides about a bundle that is contested.
 		if dealt := s.has(dealtLots) && r.orphan && r.bundle != ""; !r.held() && !r.gathering && awaited(r) && !dealt {
 			s.vacate(r, true)
 		}
 		s.records.share()
 	}
+	s.adoptGrantsOf(records)
 	if s.has(confinedSessions) {
 		// A certificate may have changed while its claims were parked.
 		for _, r := range records {

@@ -3,30 +3,39 @@ package lease
 import (
 	"maps"
 	"slices"
+
+	"example.com/kestrel/internal/wire"
 )
 
-// owedLots has the labelled records by the acquire to which they owe their lease or origin. A cancel names only
+// owedLots has the labelled records by the acquires to which they owe their lease, origin or place. A cancel names only
 // one record of a lot, which an heir may have deleted or released by the time that it comes.
 type owedLots map[uint64]map[*record]struct{}
 
+// mayBeInLot reports whether a record has a label, or had one when it got a grant that is still provisional.
+func (r *record) mayBeInLot() bool {
+	return r.bundle != "" || slices.ContainsFunc(r.pending.GetGrants(), func(g *wire.Provisional) bool { return g.FirstFence != 0 })
+}
+
 func (o owedLots) add(r *record) {
-	acquire := r.originAcquire()
-	if acquire == 0 || r.bundle == "" || r.parked != nil {
+	if !r.mayBeInLot() || r.parked != nil {
 		return
 	}
-	if o[acquire] == nil {
-		o[acquire] = map[*record]struct{}{}
+	for _, acquire := range r.acquires() {
+		if o[acquire] == nil {
+			o[acquire] = map[*record]struct{}{}
+		}
+		o[acquire][r] = struct{}{}
 	}
-	o[acquire][r] = struct{}{}
 }
 
 func (o owedLots) remove(r *record) {
-	if r.bundle == "" {
+	if !r.mayBeInLot() {
 		return
 	}
-	acquire := r.originAcquire()
-	if delete(o[acquire], r); len(o[acquire]) == 0 {
-		delete(o, acquire)
+	for _, acquire := range r.acquires() {
+		if delete(o[acquire], r); len(o[acquire]) == 0 {
+			delete(o, acquire)
+		}
 	}
 }
 

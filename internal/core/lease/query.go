@@ -202,7 +202,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 // answer to an acquire, and has had that answer if it has written since.
 func (p *runReader) streamedGrant(r *record, brief bool, maxBytes int) *wire.Grant {
 	if brief && r.repeated && (r.owner.acquire == 0 || r.sequence > 0) {
-		return &wire.Grant{Key: r.key, Fence: uint64(r.fence), Bundle: r.bundle, Recalled: r.recalled, Repeated: true, Epoch: r.home.Epoch, Unheard: r.unheard != nil}
+		return &wire.Grant{Key: r.key, Fence: uint64(r.fence), Bundle: r.bundle, Recalled: r.recalled, Repeated: true, Epoch: r.home.Epoch, Unheard: r.isUnheard()}
 	}
 	return r.grantWith(p.read(r, maxBytes))
 }

@@ -38,8 +38,7 @@ type record struct {
 	together bool
 	// addressed says that the lease came by a handoff to its owner's name.
 	addressed bool
-	// provisional says that nobody has written since the last acquire, whose cancel would therefore put
-	// back what it overwrote. Before 0.5.0 only an empty pool was put back.
+	// provisional says that the last acquire has not been accepted, and that the record was free before. See copyPending.
 	provisional bool
 
 	// withdrawn says that the owner has been told that its lease is over, and may yet believe in it.
@@ -163,6 +162,7 @@ func (s *State) grant(r *record, to claim, how way) {
 }
 
 func (s *State) startLease(r *record, to claim, how way) {
+	s.closeGrant(r)
 	s.reindex(r, func() {
 		// A failover and the failback after it leave the record owed to the same acquire.
 		if s.disown(r); to.acquire != 0 || how == passed && to.origin != r.origin {
@@ -177,7 +177,7 @@ func (s *State) startLease(r *record, to claim, how way) {
 		// An heir has the record's pool already, unless it is a successor that was chosen by name.
 		r.edit().formerPool = nil
 		if to.Controller.Pool != "" && (how != inherited || s.has(successorsPool)) {
-			if how != acquired && r.pool != to.Controller.Pool && s.has(declinesReturn) {
+			if how != acquired && r.pool != to.Controller.Pool && s.has(declinesReturn) && !s.has(provisionalGrants) {
 				r.edit().formerPool = new(r.pool)
 			}
 			r.edit().pool = to.Controller.Pool
@@ -210,20 +210,19 @@ func (s *State) disown(r *record) {
 // toPool is set and it has a pool, or else is free.
 func (s *State) vacate(r *record, toPool bool) {
 	s.regather(r, func() {
+		if toPool {
+			defer s.stayWith(r, s.rejoin(r))
+		}
 		if !awaited(r) {
 			s.leaveUnowned(r, toPool)
 			return
 		}
-		toPool = toPool && r.pool != ""
+		pooled := toPool && r.pool != ""
 		s.pass(r, s.inTurn(r)[0].claim)
-		if !s.has(fullCancels) {
-			r.provisional = !toPool && s.has(undoneAcquires)
-		} else if !toPool {
-			// Without this waiter the record would be free.
-			r.edit().before = compact(&wire.Before{Bundle: r.before.GetBundle()})
-			if r.unheard != nil {
-				r.edit().unheard = &wire.Before{Bundle: r.unheard.Bundle}
-			}
+		if !s.has(provisionalGrants) {
+			s.passedToWaiter070(r, pooled)
+		} else if !pooled {
+			s.wouldBeFree(r, !toPool)
 		}
 		s.heedRequests(r)
 	})
@@ -232,7 +231,8 @@ func (s *State) vacate(r *record, toPool bool) {
 // leaveUnowned is vacate without regard to the queue.
 func (s *State) leaveUnowned(r *record, toPool bool) {
 	// A lease that has expired, or was given back unused, may yet be cancelled.
-	undoable := toPool && r.provisional && s.has(fullCancels)
+	s.closeGrant(r)
+	undoable := toPool && r.hasPending() && s.has(fullCancels)
 	// Watches hear once that a lease has ended, however the record moves on from there.
 	owned := r.owner.session != nil
 	s.reindex(r, func() {
@@ -257,6 +257,8 @@ func (s *State) settle(r *record) {
 	case r.owner.session == nil || !r.owner.ended:
 	case !s.has(bundleLots) || r.bundle == "" && r.next.to == 0:
 		s.vacate(r, true)
+	case s.has(provisionalGrants):
+		s.giveUp(s.heldLot(r))
 	default:
 		s.giveUpEnded(s.heldLot(r))
 	}
@@ -267,8 +269,8 @@ func (s *State) describeGrant(r *record) *wire.Grant { return r.grantWith(s.valu
 func (r *record) grantWith(value []byte) *wire.Grant {
 	return &wire.Grant{
 		Key: r.key, Fence: uint64(r.fence), Value: value, Version: r.version, Bundle: r.bundle,
-		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch, Unheard: r.unheard != nil,
-		AwaitsRenewal: r.unheard.GetHandedBy() != 0,
+		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch, Unheard: r.isUnheard(),
+		AwaitsRenewal: r.handedBy() != 0,
 	}
 }
 

@@ -128,13 +128,7 @@ func (s *State) grantAgain(lot []*record) (granted bool) {
 		return false
 	}
 	for _, r := range lot {
-		how := passed
-		if r.inherited {
-			how = inherited
-		}
-		formerPool := r.formerPool
-		s.push(r, func() { s.grant(r, r.owner, how) })
-		r.edit().formerPool = formerPool
+		s.offerAgain(r)
 	}
 	s.arrived(lot)
 	return true
@@ -156,6 +150,10 @@ func requested(r *record) bool {
 // passOn gives records that move as one to whoever has asked for them all, or to their successor,
 // or to their queues and pool.
 func (s *State) passOn(lot []*record) {
+	if slices.ContainsFunc(lot, (*record).rejoins) {
+		s.passApart(lot)
+		return
+	}
 	successor := s.sessions[lot[0].next.to]
 	if successor != nil && !s.mayHold(successor, lot...) {
 		successor = nil
@@ -197,7 +195,7 @@ func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Res
 	owner := r.owner.session
 	if revoke.Force {
 		s.declineStray(r)
-		s.putBack(r)
+		s.rejectUnheard(r, func(mate *record) bool { return !mate.held() })
 		s.takeFrom(owner, r)
 		s.notePlanned(r, wire.Episode_REVOKE)
 		s.revoked(owner, r)

@@ -180,7 +180,7 @@ func (r *record) saveInto(saved *wire.SavedRecord, owner *wire.Claim) *wire.Save
 		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, HandedBy: uint64(r.next.by), Orphan: r.orphan, Owner: r.owner.saveInto(owner),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
-		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard,
+		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard, Pending: r.pending,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -227,9 +227,13 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	if saved.Unheard != nil && saved.Owner != nil {
 		r.edit().unheard = detached(saved.Unheard)
 	}
+	if saved.Pending != nil && s.has(provisionalGrants) {
+		r.edit().pending = detached(saved.Pending)
+	}
 	if saved.FormerPool != nil {
 		r.edit().formerPool = new(strings.Clone(*saved.FormerPool))
 	}
+	s.grants070 = s.grants070 || r.keepsGrant070()
 	if saved.Relabelling != nil {
 		r.setRelabelling(detached(saved.Relabelling))
 	}

@@ -100,9 +100,9 @@ func (c *session) count(r *record, delta int) {
 	} else if unanswered {
 		delete(c.unanswered, r)
 	}
-	if r.unheard != nil && delta > 0 {
+	if unheard := r.isUnheard(); unheard && delta > 0 {
 		c.unheard[r] = struct{}{}
-	} else if r.unheard != nil {
+	} else if unheard {
 		delete(c.unheard, r)
 	}
 }
@@ -247,7 +247,7 @@ func (s *State) end(c *session) {
 	for _, r := range c.awaited() {
 		s.dequeue(r, func(w waiter) bool { return w.session == c })
 	}
-	s.forgetUnheard(c)
+	s.rejectUnheardOf(c)
 	for len(c.notices) > 0 {
 		s.dropNotice(c)
 	}

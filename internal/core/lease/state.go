@@ -52,6 +52,8 @@ type State struct {
 	index uint64
 	// format is that of the entry being applied.
 	format replica.Format
+	// grants070 says that some served record may keep a grant in the form of format 7.
+	grants070 bool
 
 	homes   map[string]*home
 	records *recordStore
@@ -115,6 +117,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 		return nil
 	}
 	s.rereadPrefixes()
+	s.adoptGrants070()
 	var answer []byte
 	if wantAnswer {
 		answer = make([]byte, 0, len(command.Operations)*usualResultBytes)

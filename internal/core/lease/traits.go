@@ -46,6 +46,9 @@ type likeness struct {
 
 	// The fields below point to something of the record's own.
 
+	// pending holds the grants that have not been accepted. It is never changed in place.
+	pending *wire.Pending
+	// Entries of formats up to 7 keep the next three instead.
 	// before is what the last acquire overwrote, while the record is provisional. It is never changed in place.
 	before *wire.Before
 	// formerPool is the pool out of which a pushed grant took the record, until its first write.
@@ -58,7 +61,8 @@ type likeness struct {
 
 // peculiar reports whether no other record can have these traits.
 func (t *traits) peculiar() bool {
-	return len(t.queue) > 0 || t.parked != nil && len(t.parked.queue) > 0 || t.before != nil || t.formerPool != nil || t.unheard != nil || t.relabelling != nil
+	return len(t.queue) > 0 || t.parked != nil && len(t.parked.queue) > 0 || t.pending != nil || t.relabelling != nil ||
+		t.before != nil || t.formerPool != nil || t.unheard != nil
 }
 
 // sharing is the store's part in this.

@@ -192,8 +192,7 @@ func TestADeadAddresseeKeepsItsOwnBundleOfTheSameLabelInOnePool(t *testing.T) {
 	}
 }
 
-// This passes while the fault shows: see docs/known-issues.md.
-func TestADeadAddresseeStillSplitsAHalfWrittenBundleFromTheSamePool(t *testing.T) {
+func TestADeadAddresseeKeepsAHalfWrittenBundleFromTheSamePoolWhole(t *testing.T) {
 	c := chainCell(t)
 	c.ok(inPool("tools", acquire(2, "h/own")))
 	c.expect(wire.Code_QUEUED, createBundle(3, "chain", "h/a", "h/b"))
@@ -203,5 +202,6 @@ func TestADeadAddresseeStillSplitsAHalfWrittenBundleFromTheSamePool(t *testing.T
 	c.letGo("h/a")
 	c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, To: "c", BundleFences: []uint64{2, 3}}))
 	c.expires(2)
-	require.Equal(t, []string{"pool", "tools"}, []string{c.read("h/a").Pool, c.read("h/b").Pool})
+	c.chainStands("pool", "b@site")
+	require.Equal(t, []string{"tools", "tools"}, []string{c.read("h/a").Pool, c.read("h/b").Pool})
 }

@@ -64,6 +64,7 @@ func (s *State) create(h *home, key string) *record {
 
 func (s *State) remove(r *record) {
 	s.unlink(r)
+	r.commit()
 	s.setBundle(r, "")
 	r.setRelabelling(nil)
 	r.noteRemoved()

@@ -140,7 +140,7 @@ func (s *State) inherit(r *record, to *session) {
 	case r.pool == to.Controller.Pool:
 		s.grant(r, heir, inherited)
 	default:
-		s.push(r, func() { s.grant(r, heir, inherited) })
+		s.offerLease(r, heir, inherited, "")
 	}
 }
 

@@ -157,12 +157,8 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 
 func (s *State) put(r *record, value []byte) {
 	r.version++
-	r.commit()
-	if r.formerPool != nil {
-		r.edit().formerPool = nil
-	}
 	s.confirm(r)
-	s.hear(r)
+	s.accept(r)
 	s.setValue(r, value)
 	s.emit(wire.Event_PUT, r, value)
 }

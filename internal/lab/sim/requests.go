@@ -95,8 +95,10 @@ func (m *model) checkProvenance(key string, saved *wire.SavedRecord, owned bool)
 	if _, known := r.owedTo[saved.Fence]; !known {
 		r.owedTo[saved.Fence] = saved.Acquired
 	}
-	if m.declining[saved.Owner.Session] && saved.FormerPool != nil && saved.Bundle == "" {
-		r.strayFence, r.strayFrom = saved.Fence, *saved.FormerPool
+	for _, g := range saved.Pending.GetGrants() {
+		if m.declining[saved.Owner.Session] && g.Current && g.Pool != nil && saved.Bundle == "" {
+			r.strayFence, r.strayFrom = saved.Fence, *g.Pool
+		}
 	}
 }
 
