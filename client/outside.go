@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/heldwrites"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -13,10 +15,12 @@ type outsideWrites struct {
 	count uint64
 	// sentAt is when the last began, or zero once it or a later probe has been answered.
 	sentAt time.Time
+	// openSince is the same, but only its own answer ends that.
+	openSince time.Time
 	// apart is the size of the last if it took another connection than the session's, so that no probe waits behind it.
 	apart int
-	// fixed says that it went to the client's first node, wherever the session is.
-	fixed bool
+	// fixed is its key if it went to the client's first node, wherever the session is.
+	fixed string
 	// answered says that one has been answered since the last renewal.
 	answered bool
 }
@@ -31,18 +35,18 @@ func (l *Lease) NoteWrite(bytes int) (answered func()) {
 }
 
 // NoteFixedWrite is [Lease.NoteWrite] for a process that writes only to the client's first node. If it cannot reach
-// that one, the session counts as cut off even though another serves it.
+// that one, or that cannot reach the record's cell, the session counts as cut off even though another serves it.
 func (l *Lease) NoteFixedWrite(bytes int) (answered func()) {
 	l.session.mu.Lock()
 	defer l.session.unlock()
 	answered = l.session.noteOutsideWrite(len(l.key) + max(bytes, 0))
-	l.session.outside.fixed = true
+	l.session.outside.fixed = l.key
 	return answered
 }
 
 // nodeOf is where the last outside write of a session went, given the node that serves that.
 func (c *Client) nodeOf(outside outsideWrites, serving *node) *node {
-	if !outside.fixed {
+	if outside.fixed == "" {
 		return serving
 	}
 	if first, err := c.node(c.listed[0]); err == nil {
@@ -51,17 +55,56 @@ func (c *Client) nodeOf(outside outsideWrites, serving *node) *node {
 	return serving
 }
 
+// leaveBehind follows a move of the session. A write that stays at the first node is checked again, since that may be cut off.
+func (o *outsideWrites) leaveBehind() {
+	if o.fixed != "" {
+		o.sentAt = o.openSince
+	}
+}
+
+// probeOutside reports whether a write like the last outside one would get through. If not, cutOff says that its node answers, but
+// cannot reach the cell. Only a serving node that reads the record meanwhile tells that from a cell that is slow or down.
+func (s *Session) probeOutside(ctx context.Context, outside outsideWrites, serving *node) (passes, cutOff bool) {
+	to := s.client.nodeOf(outside, serving)
+	if s.leavesEchoApart(ctx, to, min(outside.apart, echoBytes)) {
+		return false, false
+	}
+	if to == serving {
+		return true, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallPatience)
+	defer cancel()
+	served := make(chan bool, 1)
+	go func() { served <- serving.readsIn(ctx, outside.fixed) }()
+	cutOff = !to.readsIn(ctx, outside.fixed) && <-served
+	return !cutOff, cutOff
+}
+
+// readsIn reports whether a node gets an answer about a record from its cell before a context ends.
+func (n *node) readsIn(ctx context.Context, key string) bool {
+	for {
+		_, err := kestrelv1.NewOwnershipClient(n.data).Get(ctx, &kestrelv1.GetRequest{Key: key})
+		if !passing(ReadError(err)) {
+			return true
+		}
+		if !sleep.For(ctx, limits.RenewalPeriod) {
+			return false
+		}
+	}
+}
+
 // noteOutsideWrite needs the lock.
 func (s *Session) noteOutsideWrite(apart int) (answered func()) {
 	o := &s.outside
 	o.count++
-	o.sentAt, o.apart, o.fixed = time.Now(), apart, false
+	o.sentAt, o.apart, o.fixed = time.Now(), apart, ""
+	o.openSince = o.sentAt
 	number := o.count
 	return func() {
 		s.mu.Lock()
 		defer s.unlock()
 		if o.answered = true; o.count == number {
-			o.sentAt = time.Time{}
+			o.sentAt, o.openSince = time.Time{}, time.Time{}
 		}
 	}
 }

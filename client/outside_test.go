@@ -100,6 +100,24 @@ func TestOnlyAWriterThatStaysAtADeadFirstNodeShowsAStall(t *testing.T) {
 	}
 }
 
+func TestAWriterThatStaysAtANodeThatIsCutOffShowsAStall(t *testing.T) {
+	for _, cellServes := range []bool{false, true} {
+		play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
+			s.b.locked(func() { s.b.readable = cellServes })
+			s.inherit().NoteFixedWrite(5)
+			// The node answers the check that comes before the session has left it.
+			time.Sleep(2 * time.Second)
+			s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+			stalled := false
+			for range 50 {
+				time.Sleep(100 * time.Millisecond)
+				s.b.locked(func() { stalled = stalled || s.b.stalled })
+			}
+			s.holds(stalled == cellServes, "stalled is %v, and the cell serves is %v", stalled, cellServes)
+		})
+	}
+}
+
 func TestASmallOutsideWriteThatIsLateShowsNoStall(t *testing.T) {
 	playMetered(t, true, func(s *scene, large *atomic.Int32) {
 		s.inherit().NoteWrite(5)

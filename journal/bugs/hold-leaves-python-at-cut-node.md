@@ -1,7 +1,10 @@
 # `hold` keeps its record while its Python program's node is cut off
 
 - **Found by** an independent model-run test of [the fix for a dead node](hold-leaves-python-writes-behind.md).
-- **Status:** open.
-- **Shows:** no write passes, and a queued controller has no grant after 60 s. If the node is frozen instead, a TTL of 10 s fails over in 15.0 to 15.1 s.
-- **Cause,** by reading: `hold` moves to a neighbour and the program does not. The cut-off node answers `hold`'s check itself, and Python counts its refusals as answers.
-- **Tests:** `cases/runtimes/hold-leaves-python-at-cut-node` and `cases/runtimes/frozen-node-keeps-python-owner-late`, expected to fail.
+- **Showed:** no write passed, and a queued controller had no grant after 60 s.
+- **Cause:** `hold` moves to a neighbour and the program does not. The cut-off node answered `hold`'s check itself, and Python counted its refusals as answers.
+- **Fix:** once `hold` has left that node, it reads the record through both. If only its own node answers, the session counts as cut off. If neither does, the cell is at fault. Python no longer takes a bare refusal for an answer.
+- **Steps:** the read alone gave 24.2 s, since the check from before the move had cleared the write that was still waiting. To check that again after the move gave 14.1 s, and to believe the first such verdict the time in the case today.
+- **Cost:** two reads for each late write, while `hold` is away from its first node.
+- **Still open:** a TTL of 10 s takes 16.7 s, and 15.2 s if the node is frozen (`runtimes/frozen-node-keeps-python-owner-late`). The cell keeps such a session for 10 s after the verdict.
+- **Tests:** `TestAWriterThatStaysAtANodeThatIsCutOffShowsAStall`, and `cases/runtimes/hold-leaves-python-at-cut-node`.

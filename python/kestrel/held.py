@@ -5,8 +5,7 @@ import socket
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-from .errors import Error
-from .transport import unanswered
+from .errors import Error, Refused, Unknown
 
 # The most that a holder who does not read may delay a write.
 _NOTICE_SECONDS = 0.02
@@ -14,7 +13,7 @@ _NOTICE_SECONDS = 0.02
 
 @contextmanager
 def told(key: str, fence: int, size: int) -> Iterator[None]:
-    """Surround a write. If it gets no answer, hold checks whether packets of its size reach the node."""
+    """Surround a write. If its cell does not answer, hold checks the way to the node, and from there to the cell."""
 
     def tell(event: str) -> None:
         name, _, secret = os.environ.get("KESTREL_HOLDER", "").partition(" ")
@@ -29,7 +28,8 @@ def told(key: str, fence: int, size: int) -> Iterator[None]:
     try:
         yield
     except Error as error:
-        if not unanswered(error):
+        # A node that is cut off answers too, but not with the cell's word.
+        if type(error) not in (Refused, Unknown):
             tell("answered")
         raise
     tell("answered")
