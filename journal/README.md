@@ -16,6 +16,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [The default TTL](ttl.md): why it is 1.7 s.
 - [A TTL that means what it says](short-ttl.md): elections that shrink with the fleet's setting.
 - [Expiring a session without two believers](expiry.md): why an election restarts no timer.
+- [Provisional grants](provisional-grants.md): one rule for cancels, declines and grants that nobody heard of, and how heirs could use it.
 - [Who may speak for a session, and what a cancel undoes](who-may-end-a-lease.md): slow readers, late acquires and cancels.
 - [Deleting the relays](deleting-the-relays.md): what went with the old design, and what that broke.
 - [Faults of permits that are still open](open-faults-of-permits.md): late failovers that remain.

@@ -6,6 +6,6 @@
 - **Fix:** a released record goes along only if a push took it out of the same pool, and the owner holds no such record that it has heard of. That needs no new field, and only format 7 has unheard grants.
   The former pool alone would not do: the owner's own bundle may have been handed to it from that pool too.
 - **Cost:** none measured.
-- **Still open:** a released record still goes along if it came from the same pool and was never written, while the rest of its bundle has been written (`TestADeadAddresseeStillSplitsAHalfWrittenBundleFromTheSamePool`) or, by reading, revoked by force.
-  To tell those apart, a record would have to store the grant that it came with.
+- **What that left:** a released record still went along if it came from the same pool and was never written, while the rest of its bundle had been.
+  From format 8 a record [stores the grant that it came with](../provisional-grants.md), which ends that (`TestADeadAddresseeKeepsAHalfWrittenBundleFromTheSamePoolWhole`).
 - **Test:** `TestADeadAddresseeKeepsItsOwnBundleOfTheSameLabelInOnePool`, and the case of this name. The fuzzer in which two pools with one label swapped a record was not run again.

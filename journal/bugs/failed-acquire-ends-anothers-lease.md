@@ -12,5 +12,5 @@
 
 ## What is left
 
-The cell's cancel of a bundle recalls all of the session's records with its label, also those that were held before (`TestProtocol/withdraw-label`). No fix has been tried.
+The cell's cancel of a bundle recalled all of the session's records with its label, also those that were held before. From format 8 it recalls [only what came with it](../provisional-grants.md) (`TestProtocol/withdraw-label`).
 By reading, a Go caller that gives up just as a bundle arrives also ends what another call got of it.

@@ -9,12 +9,8 @@
 
 To refuse later grants of the key would not do: the record stays in the pool that it never should have joined, and a true inheritance looks the same.
 
-**What is left.** If the cell is away for longer than those 3 s, the cancel goes on beside the open session. A cell that comes back and deals the record before it takes the cancel leaves it with that heir, unless it came from another pool.
-`TestARecordThatIsDealtBeforeItsCancelStillStaysWithTheFailedCaller` shows it by holding the cancel in a proxy.
-On unchanged processes it did not show in 12 rounds of 8 records, with a majority of the cell paused or killed for 5 to 20 s.
+**What that left.** If the cell was away for longer than those 3 s, the cancel went on beside the open session. A cell that came back and dealt the record first left it with that heir.
+[Provisional grants](../provisional-grants.md) end that: the session gives such a record back until the cancel is answered, and the cancel recalls any heir that owes it the record.
+A true inheritance loses nothing, since it is given back to its pool and comes again. `TestARecordThatIsDealtBeforeItsCancelNeverReachesTheFailedCaller` holds the cancel in a proxy.
 
-No small fix was found, and none was built:
-
-- To wait without a limit would keep the program from all other cells. To open with no capacity until then would keep it from inheriting there.
-- The sidecar could hold such a grant back until the cancel is answered. But the answer does not say whether the grant stems from the failed acquire, and to release a true inheritance would take it out of its pool.
-- The cell takes the reopened session for any heir of the pool, since it has a new token. A cancel that named it could recall the record, but that changes the protocol and what a log entry does.
+To wait without a limit would keep the program from all other cells. To open with no capacity until then would keep it from inheriting there.
