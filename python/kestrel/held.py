@@ -13,7 +13,7 @@ _NOTICE_SECONDS = 0.02
 
 @contextmanager
 def told(key: str, fence: int, size: int) -> Iterator[None]:
-    """Surround a write. If its cell does not answer, hold checks the way to the node, and from there to the cell."""
+    """Surround a write. If its cell does not answer, hold checks the way there through the node."""
 
     def tell(event: str) -> None:
         name, _, secret = os.environ.get("KESTREL_HOLDER", "").partition(" ")

@@ -155,7 +155,9 @@ func TestAHandoffToADeadControllerLeavesNoTrace(t *testing.T) {
 			return
 		}
 		lot := c.leavingLot(r)
-		if slices.ContainsFunc(lot, func(mate *record) bool { return awaited(mate) || mate.gathering || mate.rejoins() || mate.pool != r.pool }) {
+		if slices.ContainsFunc(lot, func(mate *record) bool {
+			return awaited(mate) || mate.gathering || mate.rejoins() || mate.pool != r.pool
+		}) {
 			return
 		}
 		// It has a lot of its own with that label, which may be recalled.
