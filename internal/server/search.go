@@ -23,7 +23,7 @@ func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	service.Log = n.Log
 	service.Listed = n.listed
-	service.Behind = n.Caller.Behind
+	service.Behind, service.Shared = n.Caller.Behind, n.Host.Renewals().Shared
 	service.AllMarkNewcomers = func() bool { return n.Format() >= replica.Format080 }
 	cells := &search.Routed{Site: n.Site.Name, Caller: n.Caller, Atlas: n.Maps.Atlas, ReadMap: n.Maps.Read}
 	service.Cells, service.ReadReserved = cells, cells.Reserved

@@ -5,8 +5,8 @@ import "time"
 const (
 	// A node that is short of time asks its neighbours this often.
 	askEvery = time.Second
-	// An answer counts until the next, but no longer than this. Among nodes that are all late, that one is late too.
-	answerLasts = 10 * time.Second
+	// An answer counts until the next, which is late among nodes that all are. So word of a shortage lasts long, and word of spare time does not.
+	shortageLasts, spareLasts = 10 * time.Second, 3 * askEvery
 	// A node that has been short counts as such for this long, so that a lull between two stalls draws no sessions.
 	shortFor = 3 * time.Second
 )
@@ -52,7 +52,10 @@ func (n *Neighbourhood) Hear(now time.Duration, site string, short bool) {
 	if n.answers == nil {
 		n.answers = map[string]answer{}
 	}
-	n.answers[site] = answer{short, now + answerLasts}
+	n.answers[site] = answer{short, now + spareLasts}
+	if short {
+		n.answers[site] = answer{short, now + shortageLasts}
+	}
 }
 
 // Shared reports whether the node is short of time and no neighbour is better off. While none has answered, only

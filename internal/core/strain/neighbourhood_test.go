@@ -59,6 +59,11 @@ func TestANodeAsksOnceASecondAndOnlyWhileItIsShort(t *testing.T) {
 func TestOldAnswersCountForNothing(t *testing.T) {
 	var n Neighbourhood
 	n.Hear(0, "a", true)
-	n.Note(answerLasts, underQuota, false)
-	require.False(t, n.Shared(answerLasts))
+	n.Note(shortageLasts, underQuota, false)
+	require.False(t, n.Shared(shortageLasts))
+
+	n = Neighbourhood{}
+	n.Hear(0, "a", false)
+	n.Note(spareLasts, fullMachine, false)
+	require.True(t, n.Shared(spareLasts), "the neighbour has fallen silent since it had time to spare")
 }

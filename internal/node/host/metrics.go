@@ -72,8 +72,13 @@ func countPermits(h *Host, holder *holder, sponsor *sponsor) {
 		})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "kestrel_short_shared", Help: "1 while the node is short of time and no neighbour is better off, so that its sessions wait for it.",
-	}, holder.shared)
+		Name: "kestrel_shortage_shared", Help: "1 while the node is short of time and no neighbour is better off, so that its sessions wait for it.",
+	}, func() float64 {
+		if holder.shared() {
+			return 1
+		}
+		return 0
+	})
 	count("touches", "Touches sent.", &holder.mu, &holder.core.Touches)
 	count("unnamed", "Permits asked for that name no supports.", &holder.mu, &holder.core.Unnamed)
 	count("replacements", "Silent sponsors replaced.", &holder.mu, &holder.core.Replacements)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/process/threads"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -35,12 +36,8 @@ func (p *holder) hearLoad(now time.Duration, from string, load wire.RenewalMessa
 	p.ToNode(from, &wire.RenewalMessage{Load: answer})
 }
 
-// shared is for the metrics.
-func (p *holder) shared() (shared float64) {
-	p.with(func(now time.Duration) {
-		if p.neighbours.Shared(now) {
-			shared = 1
-		}
-	})
-	return shared
+func (p *holder) shared() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.neighbours.Shared(clock.Now().Sub(p.born))
 }

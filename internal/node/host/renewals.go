@@ -75,6 +75,9 @@ func (r *Renewals) Renew(session, sequence uint64, blocked permit.Blockage) (out
 	return outlook
 }
 
+// Shared is [strain.Neighbourhood.Shared].
+func (r *Renewals) Shared() bool { return r.holder.shared() }
+
 // Leave says that the node is stopping, and its sessions are about to move.
 func (r *Renewals) Leave() { r.holder.with(r.holder.core.Leave) }
 

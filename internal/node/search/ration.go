@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// rationsPerSecond is what a node serves however it fares, for about a hundredth of a core. It is above a
+	// rationsPerSecond is what a node serves though it is short of time, for about a hundredth of a core. It is above a
 	// site's part of 50,000 queries a second among 3,000, so a fleet's ordinary load never waits.
 	rationsPerSecond = 20
 	mostRations      = 2 * rationsPerSecond
@@ -36,13 +36,24 @@ func (s *Service) ration(ctx context.Context) error {
 		return nil
 	}
 	return s.postponed.await(ctx, who, func() bool {
-		if s.rations.allow(who, 1, time.Now()) {
+		if s.rations.allow(who, s.cost(), time.Now()) {
 			return true
 		}
 		s.pressed.Store(true)
 		return s.unstrained()
 	})
 }
+
+// cost is how many rations a query takes. Search comes after owners' writes, so while those wait and no node nearby has time
+// to spare, only the odd query is let through, such as an operator's.
+func (s *Service) cost() int {
+	if s.yields() {
+		return mostRations
+	}
+	return 1
+}
+
+func (s *Service) yields() bool { return s.Shared != nil && s.Shared() && s.Behind() }
 
 // queueFor keeps a flood's queries from standing in front of other identities'.
 func (s *Service) queueFor(identity string) chan<- event {
@@ -66,7 +77,7 @@ func (s *Service) short(node strain.Reading) bool {
 	if node.Starved && node.Longest > longStall {
 		return true
 	}
-	return node.Full && s.Behind != nil && s.Behind()
+	return node.Full && s.Behind != nil && s.Behind() || s.yields()
 }
 
 // unstrained draws whether a query may be served without a ration.

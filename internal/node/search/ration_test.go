@@ -25,6 +25,27 @@ func TestAPunctualNodeRationsSearchOnlyForALeaderThatMayShareItsFullMachine(t *t
 	require.True(t, s.short(strain.Reading{Full: true}))
 }
 
+func TestSearchYieldsOnlyWhileWritesWaitAndNoNeighbourHasTime(t *testing.T) {
+	for state, served := range map[[2]bool]int{{false, false}: 100, {true, false}: 100, {false, true}: 100, {true, true}: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Service{Behind: func() bool { return state[0] }, Shared: func() bool { return state[1] }}
+			s.rations, s.postponed = newFairRate(rationsPerSecond, mostRations), newPostponed(s.unstrained)
+			var count atomic.Int32
+			var queries sync.WaitGroup
+			for range 100 {
+				queries.Go(func() {
+					if s.ration(t.Context()) == nil {
+						count.Add(1)
+					}
+				})
+				time.Sleep(100 * time.Millisecond)
+			}
+			queries.Wait()
+			require.InDelta(t, served, count.Load(), 1, "behind and shared: %v", state)
+		})
+	}
+}
+
 // askAt has a node that rations every query asked at a steady rate for a minute. It returns the refusals and the longest wait.
 func askAt(t *testing.T, perSecond int) (refused int, longest time.Duration) {
 	s := &Service{rations: newFairRate(rationsPerSecond, mostRations)}
