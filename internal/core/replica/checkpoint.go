@@ -55,6 +55,9 @@ func (r *Replica) checkpointDue() bool {
 	// Replicas that share a disk should not all save at once.
 	threshold += int(r.origin%uint64(threshold)) / 2
 	switch {
+	case r.Bursting() && f.loan > 0:
+		// A checkpoint would take a quarter of a voter's time, and save each dealt record once more after its first write.
+		return max(t.unsavedBytes, f.past) >= r.unsavedLimit()-min(f.Log/3, r.unsavedLimit()/2)
 	case r.now-t.takenAt < minCheckpointGap, r.Bursting():
 		threshold *= maxCheckpointsJoined
 	case r.hushed():

@@ -25,12 +25,17 @@ type Use struct {
 	Saved, Index, Preloaded, Events int
 	// Past is what a Chronicler keeps for the next checkpoint, beyond the log.
 	Past int
+	// Borrowed is the log beyond Log that a loan pays for. Bursting asks for one.
+	Borrowed int
+	Bursting bool
 }
 
 // Allowance is what a node can spare for one replica, in bytes. It changes with what its others use.
 type Allowance struct {
 	// Log, Preloaded and Events bound the same fields of Use.
 	Log, Preloaded, Events int
+	// Loan is how much more log a burst may build up, in memory that nothing else is using.
+	Loan int
 	// Disk bounds the log beyond the checkpoint. Slack is a log so short that it needs none.
 	Disk, Slack int
 	// Shortage is nil while the node lacks nothing.
@@ -62,6 +67,8 @@ type footprint struct {
 	live, savedLive int
 	// past is Use.Past.
 	past int
+	// loan is Allowance.Loan during a burst. After one it shrinks as checkpoints pay it back.
+	loan int
 }
 
 // unsavedLog is the log that no finished checkpoint covers.
@@ -71,7 +78,8 @@ func (r *Replica) unsavedLog() int {
 
 // unsavedLimit leaves a third of the memory for entries that followers may still need.
 func (r *Replica) unsavedLimit() int {
-	return max(min(r.footprint.Log/3*2, r.footprint.Disk), minUnsavedBytes)
+	f := &r.footprint
+	return max(min(f.Log/3*2+f.loan, f.Disk), minUnsavedBytes)
 }
 
 // logSpace is how much the log may grow before a checkpoint must have saved some of it.
@@ -105,8 +113,14 @@ func (r *Replica) fit() {
 	}
 	f.live, use.Log = use.Saved, f.kept+r.unsavedLog()+use.Past
 	f.past = use.Past
+	// The first checkpoint after a burst must find as much room as any other.
+	use.Bursting, use.Borrowed = r.Bursting(), min(f.loan, max(r.unsavedLog()-f.Log/6, 0))
+	use.Log -= use.Borrowed
 	if f.Allowance = r.Allow(use); isSized {
 		sized.Confine(f.Allowance)
+	}
+	if f.loan = use.Borrowed; use.Bursting {
+		f.loan = max(f.Loan, use.Borrowed)
 	}
 	if f.kept > r.keptLimit() {
 		r.compact(0)

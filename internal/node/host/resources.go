@@ -23,6 +23,8 @@ const (
 type resources struct {
 	disk                                 *store.Shared
 	log, preloaded, events, index, inbox *budget.Ledger
+	// loans is the idle memory that the replicas' bursts share.
+	loans budget.Loans
 	// replayBytes is how much log each replica may load as it starts.
 	replayBytes int
 	hushedUntil atomic.Int64
@@ -69,11 +71,12 @@ func (m *resources) hush(now time.Duration) {
 type tenant struct {
 	host                          *Host
 	log, preloaded, events, index budget.Account
+	loan                          budget.Borrower
 }
 
 func newTenant(h *Host) *tenant {
 	m := h.resources
-	return &tenant{h, budget.Account{Ledger: m.log}, budget.Account{Ledger: m.preloaded}, budget.Account{Ledger: m.events}, budget.Account{Ledger: m.index}}
+	return &tenant{h, budget.Account{Ledger: m.log}, budget.Account{Ledger: m.preloaded}, budget.Account{Ledger: m.events}, budget.Account{Ledger: m.index}, budget.Borrower{Loans: &m.loans}}
 }
 
 // allow records what the replica uses, and returns what it may.
@@ -84,6 +87,7 @@ func (t *tenant) allow(use replica.Use) replica.Allowance {
 		Log: t.log.Use(use.Log), Preloaded: t.preloaded.Use(use.Preloaded), Events: t.events.Use(use.Events),
 		Disk: int(space.LogBytes), Slack: int(space.SlackBytes), Hushed: h.now() < time.Duration(h.resources.hushedUntil.Load()),
 	}
+	allowed.Loan = t.loan.Use(use.Borrowed, use.Bursting)
 	if t.index.Use(use.Index); t.index.Overdrawn() || space.Shortage != wire.Shortage_ENOUGH {
 		allowed.Shortage = &wire.Shortage{Site: h.Site, Disk: space.Shortage, Memory: t.index.Overdrawn()}
 	}
