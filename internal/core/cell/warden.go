@@ -19,8 +19,6 @@ const (
 	maxDeals = 64
 	// Deals may find no heir for orphans, and are then repeated. So at most this many are tried at once.
 	maxOrphansDealt = 16 * lease.DealRecords
-	// A session has at most this many leases recalled at once, which makes planned moves gradual.
-	openRecalls = 128
 	// The log names this many of the sites whose owners expire together.
 	loggedSites = 4
 	// roomPatience lets a surveyor find that its first promise of room is unused, and make another.
@@ -32,6 +30,7 @@ type warden struct {
 	deals            int
 	recalling        bool
 	dealAt, recallAt time.Duration
+	recallPace       recallPace
 	// checksDue has when the heirs of each owner that is cut off are next to be checked, and checkAt when to look for more.
 	checksDue map[lease.SessionID]time.Duration
 	checkAt   time.Duration
@@ -64,7 +63,8 @@ func (c *Cell) judge() bool {
 	}
 	if !c.recalling && c.now >= c.recallAt {
 		c.recallAt = c.now + replica.TickPeriod/2
-		command.Recalls = c.state.PlanRecalls(openRecalls, c.standsByID(fit), c.standsByID(steady))
+		c.recallPace.begin(c.now, c.Short() || c.Bursting())
+		command.Recalls = c.state.PlanRecalls(&c.recallPace, c.standsByID(fit), c.standsByID(steady))
 	}
 	command.CheckHeirsOf = c.heirsToCheck()
 	if len(command.CheckHeirsOf) > 0 {

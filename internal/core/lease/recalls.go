@@ -20,18 +20,29 @@ func (s *State) newPlan(ready func(SessionID) bool) *plan {
 	return &plan{State: s, ready: ready, seen: map[lotName]bool{}, rooms: map[string]*rooms{}}
 }
 
+// Pace makes planned moves gradual. Its sessions are those that drain, or that records fail back to.
+type Pace interface {
+	// Limit is how many recalls may be open for a session.
+	Limit(id SessionID) int
+	// Planned takes how many were, as far as that limit, and how many the plan adds.
+	Planned(id SessionID, open, added int)
+}
+
 // PlanRecalls chooses the next leases that should move by plan: those of draining sessions that
 // someone else can take, and those that can return to the controller that lost them. It changes
-// nothing; the leader proposes its result. A session never has more than limit recalls open, but
+// nothing; the leader proposes its result. A session never has more recalls open than its pace allows, but
 // for the rest of a bundle, and only the sessions that ready accepts are counted on to take records.
 // Records fail back only to those that steady accepts as well.
-func (s *State) PlanRecalls(limit int, ready, steady func(SessionID) bool) []*wire.Recall {
+func (s *State) PlanRecalls(pace Pace, ready, steady func(SessionID) bool) []*wire.Recall {
 	p := s.newPlan(ready)
 	for _, c := range s.attached {
+		before := len(p.recalls)
 		if c.Draining {
-			p.drain(c, limit-c.recalled)
+			p.drain(c, pace.Limit(c.id)-c.recalled)
+			pace.Planned(c.id, c.recalled, len(p.recalls)-before)
 		} else if displaced := s.displaced[c.origin]; displaced != nil && s.takesBack(c) && ready(c.id) && steady(c.id) {
-			p.failBack(c, displaced, limit)
+			open := p.failBack(c, displaced, pace.Limit(c.id))
+			pace.Planned(c.id, open, len(p.recalls)-before)
 		}
 	}
 	return p.recalls
@@ -71,7 +82,8 @@ func (p *plan) add(lot []*record, next succession) {
 	}
 }
 
-func (p *plan) failBack(c *session, displaced *recordIndex, limit int) {
+// failBack returns how many recalls it has found open.
+func (p *plan) failBack(c *session, displaced *recordIndex, limit int) (open int) {
 	displaced.Ascend(func(r *record) bool {
 		switch {
 		case r.orphan:
@@ -85,6 +97,7 @@ func (p *plan) failBack(c *session, displaced *recordIndex, limit int) {
 		case !r.held() || r.bundle == "" && p.queueComesBefore(c, r.mates()) || !p.mayHold(c, r):
 		case r.recalled:
 			limit--
+			open++
 		default:
 			if lot := p.newLot(r); !p.queueComesBefore(c, lot) && p.mayHold(c, lot...) {
 				p.add(lot, succession{to: c.id})
@@ -93,6 +106,7 @@ func (p *plan) failBack(c *session, displaced *recordIndex, limit int) {
 		}
 		return limit > 0
 	})
+	return open
 }
 
 func (p *plan) drain(c *session, limit int) {
