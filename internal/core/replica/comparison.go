@@ -208,13 +208,13 @@ func (r *Replica) tickComparison() {
 		c.begunAt = r.now
 		return
 	}
-	if c.proposing || !r.seated() || r.hushed() {
+	if c.proposing || !r.seated() {
 		return
 	}
 	if c.Odd {
 		r.withdraw()
 	}
-	if !r.Leading() || c.proposing {
+	if !r.Leading() || c.proposing || r.hushed() {
 		return
 	}
 	if c.Index != 0 && c.Agreed == 0 && r.commonHash() != 0 {
@@ -265,8 +265,11 @@ func (r *Replica) withdraw() {
 	case !c.raised && r.highestFence() != 0:
 		r.proposeComparison(&wire.ComparisonStep{FenceFloor: r.highestFence()}, func() { c.raised = true })
 	case r.Leading():
-		r.handOver(0, r.alike)
-	case r.led() && r.alike(r.Leader()) && r.othersSuffice():
+		// One that is still hashing will do if there is no other. No odd one says that it could lead.
+		if !r.handOver(0, r.alike) {
+			r.handOver(0, func(string) bool { return true })
+		}
+	case !r.hushed() && r.led() && r.alike(r.Leader()) && r.othersSuffice():
 		r.forks.found = true
 	}
 }

@@ -166,3 +166,14 @@ func hushed(use replica.Use) replica.Allowance {
 	allowance.Hushed = true
 	return allowance
 }
+
+// It answers nothing, so the cell would stand still for as long as it waited.
+func TestAnOddLeaderHandsOverEvenBesideAFailover(t *testing.T) {
+	comparing(t, threeVoters(), func(s scene) {
+		s.spoil("A1", losingRecord(1))
+		s.await(30*time.Second, "it to lead again", func() bool { return s.cell.leader() == s.byName["A1"] })
+		s.awaitMoment(2*comparedEvery, "it to be odd", func() bool { return s.likeness("A1") == wire.Likeness_ODD })
+		s.byName["A1"].members[0].core.Allow = hushed
+		s.await(2*time.Second, "another leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != s.byName["A1"] })
+	})
+}
