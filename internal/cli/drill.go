@@ -144,6 +144,7 @@ func workloadFlags(flags *pflag.FlagSet, w *load.Workload) {
 	flags.Float64Var(&w.Deletes, "deletes", w.Deletes, "records deleted and created again a second")
 	flags.Float64Var(&w.Handoffs, "handoffs", w.Handoffs, "handoffs a second")
 	flags.Float64Var(&w.Churn, "churn", 0, "subscribers a second that get a record, and delete it after 5 s on average")
+	flags.Float64Var(&w.Wanted, "wanted", 0, "the `share` of the lost records that are asked for, 1 s after the fault")
 	flags.IntVar(&w.Storm, "storm", 0, "records that each surviving site creates at once, 2 s after a fault")
 	flags.IntVar(&w.Controllers, "controllers", 0, "controllers at each site (default 1)")
 	flags.IntVar(&w.Pools, "pools", 0, "pools among which a site's controllers are dealt (default: up to 5)")

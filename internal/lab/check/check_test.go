@@ -102,6 +102,18 @@ func failover(granted float64) []history.Op {
 
 var dark = Run{Stop: second(40), Faults: []Fault{{At: second(10), Healed: second(30), Silenced: []int32{1}}}}
 
+func TestOnlyRecordsThatWereAskedForHaveAWantedGap(t *testing.T) {
+	asked := history.Op{
+		Kind: history.Grant, Controller: 3, Due: second(11), Start: second(11), End: second(40), Outcome: history.Refused, Flags: history.Wanted,
+	}
+	if s := Check(dark, append(failover(12), asked)); s.WantedGap.Count() != 1 || s.WantedGap.Quantile(1) != 2500 {
+		t.Errorf("%+v", s)
+	}
+	if s := Check(dark, failover(12)); s.WantedGap.Count() != 0 {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestGapsRunFromTheFault(t *testing.T) {
 	s := Check(dark, failover(12))
 	if s.ViolationCount() != 0 || s.FalseFailovers != 0 || s.RecordsMoved != 1 ||

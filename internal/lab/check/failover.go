@@ -64,6 +64,9 @@ func (r *record) measureFailovers() {
 		r.summary.RecordsAffected++
 		r.summary.GrantGap.Add(since(fault.At, grant))
 		r.summary.WriteGap.Add(since(fault.At, write))
+		if r.wantedDuring(fault.Fault) {
+			r.summary.WantedGap.Add(since(fault.At, write))
+		}
 		if grant != nil {
 			r.summary.RecordsMoved++
 			r.summary.addTransfer(r.run.siteOf(r.leases[owner].grant), r.run.siteOf(grant), Transfer{1, since(fault.At, grant), since(fault.At, write)})
@@ -75,6 +78,12 @@ func (r *record) measureFailovers() {
 		}
 		r.measureFailback(owner, fault.Healed)
 	}
+}
+
+func (r *record) wantedDuring(fault Fault) bool {
+	return slices.ContainsFunc(r.ops, func(op *history.Op) bool {
+		return op.Is(history.Wanted) && op.Due >= fault.At && op.Due < fault.Healed
+	})
 }
 
 // measureFailback times a lost record's return to its owner, if it did return.

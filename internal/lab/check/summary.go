@@ -62,6 +62,8 @@ type Summary struct {
 	WriteGap   tally.Durations `json:"write_gap"`
 	FirstWrite tally.Durations `json:"first_write"`
 	HandoffGap tally.Durations `json:"handoff_gap"`
+	// WantedGap is the write gap of the affected records that were asked for during the fault.
+	WantedGap tally.Durations `json:"wanted_gap"`
 	// Failback runs from a fault's end until a record that it moved is written by its former owner.
 	Failback tally.Durations `json:"failback"`
 	// Storm runs from when a storm's creates were due until each is written.
@@ -169,6 +171,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.GrantGap.Merge(other.GrantGap)
 	s.WriteGap.Merge(other.WriteGap)
 	s.FirstWrite.Merge(other.FirstWrite)
+	s.WantedGap.Merge(other.WantedGap)
 	s.HandoffGap.Merge(other.HandoffGap)
 	s.Failback.Merge(other.Failback)
 	s.Storm.Merge(other.Storm)

@@ -64,6 +64,9 @@ func (m *member) play(ctx context.Context, p programme) (report played, err erro
 			})
 		}
 	}
+	if !m.victim() && m.machine.Workload.Wanted > 0 && sleepUntil(ctx, p.Fault.Add(wantedAfter)) {
+		m.load.signal(wantedSignal)
+	}
 	if !m.victim() && m.machine.Workload.Storm > 0 && sleepUntil(ctx, p.Fault.Add(stormAfter)) {
 		m.load.signal(stormSignal)
 	}

@@ -104,7 +104,7 @@ func (m Machine) RunLoad(ctx context.Context, when func(context.Context, load.Mo
 		}
 		return at, err
 	}}
-	err := assignment.run(catchStorms(), func(l *load.Load) error {
+	err := assignment.run(catchSignals(), func(l *load.Load) error {
 		times.Done = func(step load.Step, err error) {
 			if err != nil {
 				m.Progress("problem: %v", err)

@@ -44,6 +44,7 @@ type Result struct {
 
 	GrantGap        tally.Spread            `json:"grant_gap_ms"`
 	WriteGap        tally.Spread            `json:"write_gap_ms"`
+	WantedGap       tally.Spread            `json:"wanted_gap_ms"`
 	FirstWrite      tally.Spread            `json:"first_write_ms"`
 	Breakdown       []Stage                 `json:"breakdown,omitempty"`
 	Stall           tally.Spread            `json:"stall_ms"`
@@ -83,7 +84,7 @@ func (r *Result) fill(s *check.Summary, fleet *layout, workload load.Workload) {
 	r.Violations, r.FalseFailovers, r.Broken, r.Evidence = r.Violations+s.ViolationCount(), s.FalseFailovers, s.Violations, s.Examples
 	r.GrantGap, r.WriteGap, r.FirstWrite = s.GrantGap.Spread(), s.WriteGap.Spread(), s.FirstWrite.Spread()
 	r.Stall, r.HandoffGap, r.AcquiresRefused = s.Stall.Spread(), s.HandoffGap.Spread(), s.AcquiresRefused.Spread()
-	r.Failback, r.Storm = s.Failback.Spread(), s.Storm.Spread()
+	r.Failback, r.Storm, r.WantedGap = s.Failback.Spread(), s.Storm.Spread(), s.WantedGap.Spread()
 	r.Write, r.OverQuorum = s.CalmWrites.Spread(), s.OverQuorum.Spread()
 	r.WritesFailed, r.Doubts, r.OldFences = s.WritesFailed, s.Doubts, s.Probes
 	r.Others = map[string]tally.Spread{}
@@ -128,6 +129,7 @@ func (r *Result) Rows() (rows []Row) {
 		add(stage.At.Count > 0 && stage.Floor == 0, "  "+stage.Name, "%v", stage.At)
 		add(stage.At.Count > 0 && stage.Floor > 0, "  "+stage.Name, "%v (floor %v)", stage.At, stage.Floor)
 	}
+	add(r.WantedGap.Count > 0, "Write gap of wanted records", "%v; %d records", r.WantedGap, r.WantedGap.Count)
 	spread("Stall of other records", r.Stall)
 	spread("Storm of creates", r.Storm)
 	spread("Failback after the return", r.Failback)

@@ -88,6 +88,6 @@ func (d *Drill) restartWorkers(crashed ...*worker) error {
 func (d *Drill) crash(doomed ...*worker) {
 	for _, w := range doomed {
 		w.crashes.Store(true)
-		d.must(w.steps.Encode(load.Order{Step: load.Crash}))
+		d.must(w.send(load.Order{Step: load.Crash}))
 	}
 }

@@ -14,9 +14,9 @@ const (
 	stormSignal = syscall.SIGUSR1
 )
 
-func catchStorms() <-chan os.Signal {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, stormSignal)
+func catchSignals() <-chan os.Signal {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, stormSignal, wantedSignal)
 	return signals
 }
 

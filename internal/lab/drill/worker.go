@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -40,8 +41,8 @@ func clientOptions(identity string) ([]client.Option, error) {
 	return []client.Option{client.WithTLS(config)}, err
 }
 
-// run calls drive with the assigned load, which begins a storm at each of the signals.
-func (a Assignment) run(storms <-chan os.Signal, drive func(*load.Load) error) error {
+// run calls drive with the assigned load, which begins a storm or asks for wanted records as the signals say.
+func (a Assignment) run(signals <-chan os.Signal, drive func(*load.Load) error) error {
 	options, err := clientOptions(a.Identity)
 	if err != nil {
 		return err
@@ -57,8 +58,12 @@ func (a Assignment) run(storms <-chan os.Signal, drive func(*load.Load) error) e
 	}
 	defer controllers.Close()
 	go func() {
-		for range storms {
-			controllers.Storm()
+		for signal := range signals {
+			if signal == wantedSignal {
+				controllers.Want(a.firstRegion())
+			} else {
+				controllers.Storm()
+			}
 		}
 	}()
 	return drive(controllers)
@@ -67,16 +72,16 @@ func (a Assignment) run(storms <-chan os.Signal, drive func(*load.Load) error) e
 // Work is the body of a drill's load process: it reads its assignment and then steps.
 func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	go threads.Govern(ctx)
-	return work(ctx, in, out, catchStorms())
+	return work(ctx, in, out, catchSignals())
 }
 
-func work(ctx context.Context, in io.Reader, out io.Writer, storms <-chan os.Signal) error {
+func work(ctx context.Context, in io.Reader, out io.Writer, signals <-chan os.Signal) error {
 	steps := json.NewDecoder(in)
 	var assignment Assignment
 	if err := steps.Decode(&assignment); err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
-	return assignment.run(storms, func(l *load.Load) error { return l.Follow(ctx, steps, json.NewEncoder(out)) })
+	return assignment.run(signals, func(l *load.Load) error { return l.Follow(ctx, steps, json.NewEncoder(out)) })
 }
 
 // worker is the drill's side of a load process. A machine's death freezes it: to the cluster that is
@@ -84,6 +89,8 @@ func work(ctx context.Context, in io.Reader, out io.Writer, storms <-chan os.Sig
 type worker struct {
 	Assignment
 	process launch.Process
+	// sending guards steps.
+	sending sync.Mutex
 	steps   *json.Encoder
 	results chan error
 	latest  atomic.Pointer[load.Status]
@@ -164,6 +171,12 @@ func (w *worker) listen(updates *json.Decoder) {
 	}
 }
 
+func (w *worker) send(order load.Order) error {
+	w.sending.Lock()
+	defer w.sending.Unlock()
+	return w.steps.Encode(order)
+}
+
 func (w *worker) signal(signal syscall.Signal) { _ = w.process.Signal(signal) }
 
 // workersOf finds the load processes that run any of the controllers.
@@ -184,7 +197,7 @@ func (d *Drill) order(order load.Order, workers []*worker) (err error) {
 		return context.Cause(d.ctx)
 	}
 	for _, w := range workers {
-		if err := w.steps.Encode(order); err != nil {
+		if err := w.send(order); err != nil {
 			return err
 		}
 	}

@@ -115,6 +115,8 @@ const (
 	Final
 	// Storm marks one of many creates that were all due at once.
 	Storm
+	// Wanted marks an acquire of a record whose owner a fault has just silenced.
+	Wanted
 )
 
 // Nobody is the controller that a read of an unowned record names.
@@ -144,7 +146,7 @@ func (o *Op) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%v %v controller=%d fence=%d sequence=%d version=%d value=%x [%v, %v]",
 		o.Kind, o.Outcome, o.Controller, o.Fence, o.Sequence, o.Version, o.Value, o.Start, o.End)
-	for bit, name := range []string{"believed", "pushed", "steady", "probe", "final", "storm"} {
+	for bit, name := range []string{"believed", "pushed", "steady", "probe", "final", "storm", "wanted"} {
 		if o.Is(1 << bit) {
 			text.WriteString(" " + name)
 		}

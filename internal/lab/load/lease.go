@@ -18,6 +18,8 @@ type lease struct {
 	controller *controller
 	record     uint32
 	state      atomic.Int32
+	// acquired is set by the first call that returns the lease.
+	acquired atomic.Bool
 	// waiter is closed when the state is no longer unwritten.
 	waiter atomic.Pointer[chan struct{}]
 

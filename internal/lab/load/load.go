@@ -64,8 +64,10 @@ type Load struct {
 	news chan struct{}
 
 	trafficBegan time.Time
-	stopTraffic  context.CancelFunc
-	traffic      sync.WaitGroup
+	// trafficContext is nil until the traffic starts, and ends with it.
+	trafficContext atomic.Pointer[context.Context]
+	stopTraffic    context.CancelFunc
+	traffic        sync.WaitGroup
 	// trouble is the first thing that the history cannot express.
 	trouble atomic.Pointer[error]
 	// unfinished is nil unless the load is doomed.

@@ -39,6 +39,8 @@ type Order struct {
 	Step  Step   `json:"step,omitempty"`
 	Flood *Flood `json:"flood,omitempty"`
 	After string `json:"after,omitempty"`
+	// Want has the lost sites for Load.Want. It may come during another order, and so its end is not told.
+	Want []int32 `json:"want,omitempty"`
 }
 
 func (l *Load) obey(ctx context.Context, order Order) error {
@@ -89,6 +91,10 @@ func (l *Load) Follow(ctx context.Context, steps *json.Decoder, updates *json.En
 			if err := steps.Decode(&order); err != nil {
 				ended <- err
 				return
+			}
+			if order.Want != nil {
+				l.Want(order.Want)
+				continue
 			}
 			go func() { results <- l.obey(ctx, order) }()
 		}

@@ -91,6 +91,7 @@ func (l *Load) StartTraffic() {
 	l.trafficBegan = time.Now()
 	var ctx context.Context
 	ctx, l.stopTraffic = context.WithCancel(context.Background())
+	l.trafficContext.Store(&ctx)
 	l.traffic.Go(func() { l.writeOnSchedule(ctx) })
 	l.repeat(ctx, l.Workload.Reads, l.read)
 	l.repeat(ctx, l.Workload.Creates, func(due history.Time) { _, _ = l.anyController().create(due, 0) })

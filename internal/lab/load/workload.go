@@ -41,6 +41,8 @@ type Workload struct {
 	Churn float64 `json:"churn"`
 	// Storm counts the records that each surviving site creates at once, just after a failover.
 	Storm int `json:"storm"`
+	// Wanted is the share of a fault's lost records that are asked for during their failover.
+	Wanted float64 `json:"wanted"`
 	// Controllers counts those of each site, which are dealt among Pools. Zero gives the defaults.
 	Controllers int `json:"controllers"`
 	Pools       int `json:"pools"`
@@ -82,6 +84,10 @@ func (w Workload) Validate() error {
 		return errors.New("each pool needs a controller at every site")
 	case !(w.Scattered >= 0 && w.Scattered <= 1):
 		return fmt.Errorf("%v is not a share of the records", w.Scattered)
+	case !(w.Wanted >= 0 && w.Wanted <= 1):
+		return fmt.Errorf("%v is not a share of the records", w.Wanted)
+	case w.Wanted > 0 && w.Failback:
+		return errors.New("wanted records stay with those who asked for them, so they cannot fail back")
 	case w.Writes > demand.HottestKey*float64(w.Records):
 		return fmt.Errorf("%d records cannot take %v writes a second: no key gets more than %d", w.Records, w.Writes, demand.HottestKey)
 	case w.ValueBytes < smallestValue || max(w.ValueBytes, w.MaxValueBytes) > limits.ValueBytes:
