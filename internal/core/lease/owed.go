@@ -20,7 +20,7 @@ func (o owedLots) add(r *record) {
 	if !r.mayBeInLot() || r.parked != nil {
 		return
 	}
-	for _, acquire := range r.acquires() {
+	for acquire := range r.acquires() {
 		if o[acquire] == nil {
 			o[acquire] = map[*record]struct{}{}
 		}
@@ -32,7 +32,7 @@ func (o owedLots) remove(r *record) {
 	if !r.mayBeInLot() {
 		return
 	}
-	for _, acquire := range r.acquires() {
+	for acquire := range r.acquires() {
 		if delete(o[acquire], r); len(o[acquire]) == 0 {
 			delete(o, acquire)
 		}

@@ -117,9 +117,12 @@ func (s *State) accept(r *record) {
 		s.accept070(r)
 		return
 	}
+	if !r.hasPending() {
+		return
+	}
 	// An owner of no pool does not vouch for the one that an earlier grant has left.
 	vouches := r.pool == r.owner.Controller.Pool
-	if r.pending == nil && (vouches || !r.provisional) {
+	if r.pending == nil && vouches {
 		r.provisional = false
 		return
 	}
@@ -132,9 +135,12 @@ func (s *State) accept(r *record) {
 		return
 	}
 	s.hear(r)
-	for _, mate := range s.leavingLot(r) {
-		if mate != r && mate.pending != nil {
-			s.amendPending(mate, func(p *wire.Pending) { acceptWith(mate, p, r.pending, final) })
+	shared := func(g *wire.Provisional) bool { return g.FirstFence != 0 && partsOf(g)&final&sharedParts != 0 }
+	if slices.ContainsFunc(r.pending.GetGrants(), shared) || r.rejoins() && !r.recalled {
+		for _, mate := range s.leavingLot(r) {
+			if mate != r && mate.pending != nil {
+				s.amendPending(mate, func(p *wire.Pending) { acceptWith(mate, p, r.pending, final) })
+			}
 		}
 	}
 	s.amendPending(r, func(p *wire.Pending) {
@@ -156,7 +162,7 @@ func acceptWith(r *record, p, mates *wire.Pending, final parts) {
 		i := ofStep(p, g)
 		switch {
 		case i < 0:
-		case p.Grants[i].Acquire == 0:
+		case p.Grants[i].Acquire == 0, p.Grants[i].Acquire == g.Acquire && g.Current:
 			acceptParts(p.Grants, i, allParts)
 		default:
 			acceptParts(p.Grants, i, sharedParts&final)

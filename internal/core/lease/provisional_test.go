@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -328,4 +329,47 @@ func TestTheUpgradeAdoptsEveryGrantAlike(t *testing.T) {
 		restarted.Save()
 		require.Equal(t, steady.memory, restarted.memory)
 	})
+}
+
+// BenchmarkGrants times what becomes of the largest bundle after a request, and as many acquires of new records, in both formats.
+func BenchmarkGrants(b *testing.B) {
+	keys := make([]string, limits.BundleRecords)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("h/%05d", i)
+	}
+	writeAll := func(c *testCell) {
+		for _, key := range keys {
+			c.do(write(&wire.Mutation{Key: key, Fence: uint64(c.records.find(key).fence)}))
+		}
+	}
+	requested := func(c *testCell) (id uint64) {
+		for some := range slices.Chunk(keys, limits.BatchRecords) {
+			c.do(createBundle(1, "large", some...))
+		}
+		c.expires(1)
+		asks := inPool("tools", request(2, keys[0]))
+		c.do(asks)
+		return asks.Id
+	}
+	for name, run := range map[string]func(*testCell){
+		"written":   func(c *testCell) { requested(c); writeAll(c) },
+		"cancelled": func(c *testCell) { c.do(cancel(2, keys[0], requested(c))) },
+		"unheard":   func(c *testCell) { requested(c); c.expires(2) },
+		"new": func(c *testCell) {
+			for _, key := range keys {
+				c.do(acquire(1, key))
+			}
+			writeAll(c)
+		},
+	} {
+		for _, format := range []replica.Format{replica.Format070, replica.Format080} {
+			b.Run(fmt.Sprint(name, "/format-", format), func(b *testing.B) {
+				for b.Loop() {
+					c := newCell(b)
+					c.SetFormat(format)
+					run(c)
+				}
+			})
+		}
+	}
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"example.com/kestrel/internal/wire"
@@ -15,7 +16,7 @@ import (
 func (s *State) rejectAcquire(h *home, named *record, caller SessionID, acquire uint64) bool {
 	records := matching(s.touchedBy(acquire, h, named), func(r *record) bool {
 		another := r.owner.acquire == acquire && r.owner.id != caller
-		return !another && slices.Contains(r.acquires(), acquire)
+		return !another && slices.Contains(slices.Collect(r.acquires()), acquire)
 	})
 	for _, r := range records {
 		s.settle(r)
@@ -42,13 +43,19 @@ func (s *State) rejectAcquire(h *home, named *record, caller SessionID, acquire 
 	return len(granted) > 0
 }
 
-// acquires lists those whose cancels would change a record.
-func (r *record) acquires() (found []uint64) {
-	found = append(found, r.originAcquire())
-	for _, g := range r.pending.GetGrants() {
-		found = append(found, g.Acquire, g.Acquired)
+// acquires yields those whose cancels would change a record.
+func (r *record) acquires() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		goesOn := func(acquire uint64) bool { return acquire == 0 || yield(acquire) }
+		if !goesOn(r.originAcquire()) {
+			return
+		}
+		for _, g := range r.pending.GetGrants() {
+			if !goesOn(g.Acquire) || !goesOn(g.Acquired) {
+				return
+			}
+		}
 	}
-	return slices.DeleteFunc(found, func(acquire uint64) bool { return acquire == 0 })
 }
 
 // grantedWith lists what a record's owner has of the lot that it came in. Once that is accepted, it is all that came with any mate.
@@ -147,7 +154,8 @@ func anyRecord(*record) bool { return true }
 func (s *State) rejectStep(r *record, i int, which, ofMates parts, match func(*record) bool) {
 	g := r.copyPending().Grants[i]
 	var mates []*record
-	if g.FirstFence != 0 && ofMates != 0 {
+	// The first record of a lot takes the shared parts from all the others, which then have nothing to pass on.
+	if g.FirstFence != 0 && partsOf(g)&ofMates&sharedParts != 0 {
 		mates = slices.Clone(r.mates())
 		if g.Bundle != nil && *g.Bundle != r.bundle {
 			mates = append(mates, r.home.bundles[*g.Bundle]...)
