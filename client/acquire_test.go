@@ -228,6 +228,38 @@ func TestAFailbackThatArrivesAfterTheCancelsAnswerIsNotBelieved(t *testing.T) {
 	})
 }
 
+func (*scriptedNode) Cancel(context.Context, *kestrelv1.CancelRequest) (*kestrelv1.CancelResponse, error) {
+	return &kestrelv1.CancelResponse{}, nil
+}
+
+func TestASessionAcceptsNothingThatItMayOweToAnEarlierProcess(t *testing.T) {
+	receipt := client.Receipt{Session: "earlier", Key: key, Request: 1}
+	play(t, client.Controller{Pool: "pool", Capacity: 10, Failed: []client.Receipt{receipt}}, []string{"a:1"}, func(s *scene) {
+		var position uint64
+		push := func(grant *kestrelv1.Grant) {
+			position++
+			s.a.push(at(1, 10, position), &kestrelv1.SessionEvent{Grant: grant})
+		}
+		givesBack := func(grant *kestrelv1.Grant) {
+			push(grant)
+			s.told()
+			release := s.a.next()
+			s.holds(release.GetRelease().GetFence() == grant.Fence && release.GetRelease().ToPool, "%v was not given back to its pool", grant)
+			release.succeed()
+		}
+		givesBack(&kestrelv1.Grant{Key: key, Fence: 5})
+		givesBack(&kestrelv1.Grant{Key: key + "-mate", Fence: 6, Bundle: "label"})
+		push(&kestrelv1.Grant{Key: key + "-other", Fence: 7})
+		s.told(client.Granted)
+
+		s.a.locked(func() { s.a.readable, s.a.fence = true, 9 })
+		s.is(s.session.Cancel(s.Context(), receipt), nil)
+		givesBack(&kestrelv1.Grant{Key: key, Fence: 9})
+		push(&kestrelv1.Grant{Key: key, Fence: 10})
+		s.told(client.Granted)
+	})
+}
+
 func TestADeleteOfUnknownOutcomeLeavesTheRecordToItsPool(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()

@@ -167,7 +167,7 @@ func (c *claim) unanswered() bool { return !c.concluded && c.line == nil && c.le
 // fromFailedClaim reports whether a pushed grant may stem from a claim that has failed: by failback, or through the pool.
 // Any may until the claim is undone. The cancel's answer then names the one that does.
 func (s *Session) fromFailedClaim(grant *kestrelv1.Grant) bool {
-	if Fence(grant.GetFence()) <= s.returned[grant.GetKey()] || len(s.failed[grant.GetKey()]) > 0 {
+	if Fence(grant.GetFence()) <= s.returned[grant.GetKey()] || s.mayOweToFailed(grant) {
 		return true
 	}
 	if !s.controller.Failback && s.controller.Capacity == 0 {

@@ -54,7 +54,7 @@ type scriptedNode struct {
 	cutCell uint64
 	homes   map[string]uint64
 	// version is that of every record.
-	version uint64
+	version, fence uint64
 	// hangs makes a read that fails use up its time first.
 	hangs bool
 	site  string
@@ -186,7 +186,7 @@ func (n *scriptedNode) Get(ctx context.Context, r *kestrelv1.GetRequest) (_ *kes
 	hangs, record := false, &kestrelv1.Record{}
 	n.locked(func() {
 		n.trials++
-		record.Version = n.version
+		record.Version, record.Fence = n.version, n.fence
 		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, n.homes[limits.HomeOf(r.Key)], 1) {
 			err, hangs = errors.New("no majority"), n.hangs
 		} else if n.deleted {

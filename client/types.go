@@ -66,7 +66,7 @@ type Controller struct {
 	// until over is true, which never comes if the session ends first. It must neither wait nor use the session or its leases.
 	Undoing func(receipt Receipt, over bool)
 	// Failed has the receipts of an earlier process that [Client.Cancel] could not cancel in time. The session accepts no
-	// unasked grant of their records, which it may owe to those acquires, until [Session.Cancel] has succeeded for each.
+	// unasked grant that it may owe to those acquires, of their records or of bundles in their homes, until [Session.Cancel] has succeeded for each.
 	Failed []Receipt
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -155,17 +156,23 @@ func (s *Session) Cancel(ctx context.Context, receipt Receipt) error {
 	s.mu.Lock()
 	defer s.unlock()
 	s.noteReturn(receipt.Key, record.Fence)
-	s.failed[receipt.Key] = slices.DeleteFunc(s.failed[receipt.Key], func(other Receipt) bool { return other == receipt })
-	if len(s.failed[receipt.Key]) == 0 {
-		delete(s.failed, receipt.Key)
-	}
+	home := limits.HomeOf(receipt.Key)
+	s.failed[home] = slices.DeleteFunc(s.failed[home], func(other Receipt) bool { return other == receipt })
 	return err
 }
 
-func byRecord(receipts []Receipt) map[string][]Receipt {
+// mayOweToFailed reports whether a grant may stem from an acquire of [Controller.Failed]. A receipt names only one record of a bundle.
+func (s *Session) mayOweToFailed(grant *kestrelv1.Grant) bool {
+	return len(s.failed) > 0 && slices.ContainsFunc(s.failed[limits.HomeOf(grant.GetKey())], func(receipt Receipt) bool {
+		return receipt.Key == grant.GetKey() || grant.GetBundle() != ""
+	})
+}
+
+func byHome(receipts []Receipt) map[string][]Receipt {
 	found := map[string][]Receipt{}
 	for _, receipt := range receipts {
-		found[receipt.Key] = append(found[receipt.Key], receipt)
+		home := limits.HomeOf(receipt.Key)
+		found[home] = append(found[home], receipt)
 	}
 	return found
 }

@@ -41,7 +41,7 @@ To accept one strikes those things from all earlier grants. An owner of no pool 
 
 - **Lots.** Grants that were made in one step carry its range of fences, and keep or lose their pool and lot together. Each acquire decides about its own label and origin.
 - **Holders.** Whoever holds a record only through a rejected grant's pool or origin is recalled. An owner knows its record's label, so that and the lot go back as the record leaves.
-- **Libraries.** A session does not accept a grant that it may owe to a failed acquire. A reopened one is given the receipts that are still to be cancelled, and gives back unasked grants of those records.
+- **Libraries.** A session does not accept a grant that it may owe to a failed acquire. A reopened one is given the receipts that are still to be cancelled, and gives back unasked grants of those records, and of any bundle in their homes.
   After the cancel it reads the record's fence, and shuns all up to that, since a recalled grant may still be on its way. Python and Java get this from the sidecar, and neither they nor the API changed.
 - **Memory.** An acquire of a free record is one bit, as before. An heir of the record's own pool overwrites nothing, and keeps nothing. A list holds eight grants, and the oldest then counts as accepted.
 - **Formats.** The first entry of format 8 turns the three old forms into lists, as does a home's arrival. The old code cannot go while logs of 0.7.0 are read: it is in `cancel070.go` and `pushed070.go`,
@@ -77,9 +77,23 @@ The first version passed every scripted test of 0.7.0, and failed this one in th
 
 `TestEachEventIsOneChange` then found a deleted record in the index of acquires. No model was written for Spin: all of the cell's steps are in one log, and the library's one race is in a test that holds the cancel in a proxy.
 
+## What it costs
+
+`BenchmarkGrants` applies the same entries in both formats, for 1,024 records, with their creation. These are milliseconds on shared cores.
+
+| | Format 7 | First version | Format 8 |
+|---|---|---|---|
+| New records are acquired and written | 9 | 10 | 9 |
+| A bundle is requested from another pool, and written | 10 | 935 | 14 |
+| That request is cancelled | 36 | 534 | 24 |
+| Its caller dies unheard | 10 | 676 | 16 |
+
+In the first version each record of a lot went through all the others. No test noticed, since none has so large a bundle with provisional grants.
+
 ## What is left
 
 - A record that an acquire created stays, empty and with no owner.
 - If a lot is returned to its owner after a withdrawn request, a record that had joined it as an inheritance loses its failback. The property test leaves such runs out.
+- The fence that is read after a cancel covers only the record that the acquire named, and so its lot. By reading, a mate that was dealt apart from it, and whose grant takes longer than the cancel and that read, is shown before its recall.
 - A library of 0.5.0 or earlier [declines too late](bugs/old-client-changes-records-pool.md), and an acquire without an ID [can keep its record](bugs/unnumbered-acquire-stays.md).
 - Until format 8 is on, an heir still keeps a record that was in no other pool, so a sidecar's failed caller can be dealt it again.
