@@ -2,6 +2,7 @@ package table
 
 import (
 	"math/bits"
+	"runtime"
 
 	"example.com/kestrel/internal/shared/clock"
 )
@@ -84,6 +85,36 @@ func (b *Block) fill() {
 			column.Rows |= 1 << i
 		}
 	}
+}
+
+// valuesPerLine fit in one line of the processor's cache.
+const valuesPerLine = 8
+
+// Prefetch has the processor load what a filter reads of some blocks. Filtering a cold block waits for memory several
+// times in a row. Here the loads of different blocks do not depend on each other, so their waits overlap.
+func Prefetch(blocks []*Block) {
+	var rows Set
+	for _, b := range blocks {
+		rows |= b.All
+	}
+	for _, b := range blocks {
+		for i := range b.Columns {
+			rows |= b.Columns[i].Rows
+		}
+		rows |= Set(b.entries[0].ageMs) | Set(b.table.base)
+	}
+	var sum float64
+	for _, b := range blocks {
+		for i := range b.Columns {
+			values := b.Columns[i].values
+			for v := 0; v < len(values); v += valuesPerLine {
+				sum += values[v]
+			}
+		}
+	}
+	// Otherwise the compiler would drop the loads.
+	runtime.KeepAlive(rows)
+	runtime.KeepAlive(sum)
 }
 
 // Row returns the row at a place.

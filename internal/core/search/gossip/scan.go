@@ -43,8 +43,9 @@ func (n *Node) scan(m *member, q *query.Query, since clock.Time) matches {
 	everySite := !q.NamesSites()
 	open := n.spareCursors
 	for i := 0; i < len(m.order) && !s.truncated; i++ {
-		drawn := i + n.random.IntN(len(m.order)-i)
-		m.order[i], m.order[drawn] = m.order[drawn], m.order[i]
+		if i%drawnAtOnce == 0 {
+			n.drawSites(m, i, everySite)
+		}
 		b := m.batches[m.order[i]]
 		if b == nil || len(b.blocks) == 0 || !everySite && !q.MayMatchSite(b.site, s.region) {
 			continue
@@ -68,6 +69,28 @@ func (n *Node) scan(m *member, q *query.Query, since clock.Time) matches {
 		s.truncated = s.best.truncated
 	}
 	return s.matches
+}
+
+// drawnAtOnce is how many sites a scan draws at a time.
+const drawnAtOnce = 16
+
+// drawSites fills the next places of a member's order at random. If those sites will be scanned, it has their first blocks loaded.
+func (n *Node) drawSites(m *member, from int, scanned bool) {
+	blocks := make([]*table.Block, 0, drawnAtOnce)
+	end := min(from+drawnAtOnce, len(m.order))
+	for i := from; i < end; i++ {
+		drawn := i + n.random.IntN(len(m.order)-i)
+		m.order[i], m.order[drawn] = m.order[drawn], m.order[i]
+	}
+	if !scanned {
+		return
+	}
+	for _, position := range m.order[from:end] {
+		if b := m.batches[position]; b != nil && len(b.blocks) > 0 {
+			blocks = append(blocks, &b.blocks[0])
+		}
+	}
+	table.Prefetch(blocks)
 }
 
 type scanner struct {
