@@ -20,6 +20,8 @@ var (
 	wholeFleet = flag.Bool("fleet", false, "simulate 3,000 sites on machines that lose time to a hypervisor")
 	usualPause = flag.Duration("pause", 20*time.Millisecond, "the median pause of those machines")
 	usualLag   = flag.Duration("lag", 4*time.Millisecond, "the longest wait for a processor on all machines")
+	fleetHosts = flag.Int("hosts", 15_000, "its hosts")
+	shardSites = flag.Int("shard", 0, "its sites_per_shard")
 	rate       = flag.Float64("queries", 1000, "queries a second in that fleet")
 	measured   = flag.Duration("for", 30*time.Second, "how long to measure it")
 )
@@ -82,8 +84,9 @@ func TestAFleetOnHypervisorsFlagsFewAnswers(t *testing.T) {
 	fleet := topologytest.Fleet([]int{200, 300, 350, 400, 450, 400, 450, 450}, func(a, b int) time.Duration {
 		return time.Duration(80+170*(b-a-1)/6) * time.Millisecond
 	})
+	fleet.Search.SitesPerShard = *shardSites
 	kinds := map[string]int{}
-	s := New(Config{Seed: *firstSeed, Fleet: fleet, Hosts: 15_000, Start: Kestrel(func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
+	s := New(Config{Seed: *firstSeed, Fleet: fleet, Hosts: *fleetHosts, Start: Kestrel(func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
 		kinds[kindOf(m)]++
 	})})
 	s.Run(warmUp)
