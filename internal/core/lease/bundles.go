@@ -29,6 +29,7 @@ func (s *State) setBundle(r *record, bundle string) {
 	s.touchLabels(r)
 	s.owedLots.remove(r)
 	defer s.owedLots.add(r)
+	s.sizes.bundles += bundleMemory(bundle) - bundleMemory(r.bundle)
 	bundles := r.home.bundles
 	if r.bundle != "" {
 		bundles[r.bundle] = slices.DeleteFunc(bundles[r.bundle], func(mate *record) bool { return mate == r })

@@ -96,6 +96,33 @@ func liveBytes() int {
 	return int(stats.HeapAlloc)
 }
 
+func TestTheCountedMemoryIsTheRealOne(t *testing.T) {
+	const records = 40_000
+	for _, layout := range denseLayouts {
+		before := liveBytes()
+		c := denseCell(t, records, layout.of)
+		check := func(state string, most int) {
+			c.keepOnlyRecords()
+			taken := liveBytes() - before
+			t.Log(layout.name, state, taken/records, c.Use().Index/records)
+			require.InEpsilon(t, taken, c.Use().Index, 0.2, "%s, %s", layout.name, state)
+			if layout.name != "bundles" {
+				require.LessOrEqual(t, taken/records, most, "%s, %s", layout.name, state)
+			}
+		}
+		check("calm", 200)
+		c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+		check("frozen", 240)
+		c.ok(moveStep(wire.MoveStep_THAW, 1, nil))
+		c.applyAll(c.failOver(records))
+		check("inherited", 210)
+		for key := range c.allRecords() {
+			c.expect(wire.Code_QUEUED, acquire(99, key))
+		}
+		check("awaited", 560)
+	}
+}
+
 // BenchmarkDenseCollection times one collection, and reports what a record takes in the calm and after a failover.
 func BenchmarkDenseCollection(b *testing.B) {
 	for _, layout := range denseLayouts {

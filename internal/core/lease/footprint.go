@@ -6,24 +6,39 @@ import (
 )
 
 const (
-	// Beside its key and value, a record takes about this much on disk, and this much in memory.
-	recordSavedBytes, recordIndexBytes   = 64, 320
-	receiptSavedBytes, receiptIndexBytes = 20, 96
+	// Beside its key and value, a record takes about this much on disk, and this much in memory: 128 bytes in its slab,
+	// 10 to 21 in the hash table, and 4 to 8 in each of up to three indexes. TestTheCountedMemoryIsTheRealOne holds these to the heap.
+	recordSavedBytes, recordIndexBytes = 64, 168
+	// It takes so much more in a bundle, beside the label, with traits of its own, and with a parked acquire.
+	bundledBytes, privateBytes, parkedBytes = 260, 280, 16
+	receiptSavedBytes, receiptIndexBytes    = 20, 96
 	// While a disk is only low, values may still grow to this size.
 	smallValueBytes = 4 << 10
 )
 
-// sizes adds up all records' keys and values, and all sessions' notices.
-type sizes struct{ keys, values, notices, noticeBytes int }
+// sizes adds up all records' keys, values and the memory of their bundles, and all sessions' notices.
+type sizes struct{ keys, values, bundles, notices, noticeBytes int }
 
 // Use implements replica.Sized.
 func (s *State) Use() replica.Use {
 	records, receipts := s.records.len(), len(s.receipts.blocks)*receiptsPerBlock
 	return replica.Use{
 		Saved:     1 + s.sizes.values + 2*s.sizes.keys + records*recordSavedBytes + receipts*receiptSavedBytes + s.sizes.noticeBytes + s.sizes.notices*noticeSavedBytes,
-		Index:     s.sizes.keys + records*recordIndexBytes + receipts*receiptIndexBytes + s.sizes.noticeBytes + s.sizes.notices*noticeIndexBytes,
+		Index:     s.recordsMemory() + receipts*receiptIndexBytes + s.sizes.noticeBytes + s.sizes.notices*noticeIndexBytes,
 		Preloaded: s.preloaded.bytes, Events: s.events.memory(), Past: s.chronicle.memory(),
 	}
+}
+
+func (s *State) recordsMemory() int {
+	store := s.records
+	return s.sizes.keys + s.sizes.bundles + store.len()*recordIndexBytes + store.private*privateBytes + len(store.parkedAcquires)*parkedBytes
+}
+
+func bundleMemory(label string) int {
+	if label == "" {
+		return 0
+	}
+	return bundledBytes + len(label)
 }
 
 // MeanValueBytes is the mean size of the records' values.
