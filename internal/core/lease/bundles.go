@@ -37,10 +37,18 @@ func (s *State) setBundle(r *record, bundle string) {
 			delete(bundles, r.bundle)
 		}
 	}
-	if r.bundle = strings.Clone(bundle); bundle != "" {
-		i, _ := slices.BinarySearchFunc(bundles[bundle], r.key, func(mate *record, key string) int { return strings.Compare(mate.key, key) })
-		bundles[r.bundle] = slices.Insert(bundles[bundle], i, r)
+	if r.bundle = ""; bundle == "" {
+		return
 	}
+	// Mates share one copy of their label.
+	mates := bundles[bundle]
+	if len(mates) > 0 {
+		r.bundle = mates[0].bundle
+	} else {
+		r.bundle = strings.Clone(bundle)
+	}
+	i, _ := slices.BinarySearchFunc(mates, r.key, func(mate *record, key string) int { return strings.Compare(mate.key, key) })
+	bundles[r.bundle] = slices.Insert(mates, i, r)
 }
 
 // bundleTakes reports whether a controller may give more records a label. Those that it may not

@@ -106,9 +106,10 @@ func TestTheCountedMemoryIsTheRealOne(t *testing.T) {
 			taken := liveBytes() - before
 			t.Log(layout.name, state, taken/records, c.Use().Index/records)
 			require.InEpsilon(t, taken, c.Use().Index, 0.2, "%s, %s", layout.name, state)
-			if layout.name != "bundles" {
-				require.LessOrEqual(t, taken/records, most, "%s, %s", layout.name, state)
+			if layout.name == "bundles" {
+				most += 70
 			}
+			require.LessOrEqual(t, taken/records, most, "%s, %s", layout.name, state)
 		}
 		check("calm", 200)
 		c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))

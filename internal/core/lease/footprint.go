@@ -10,7 +10,7 @@ const (
 	// 10 to 21 in the hash table, and 4 to 8 in each of up to three indexes. TestTheCountedMemoryIsTheRealOne holds these to the heap.
 	recordSavedBytes, recordIndexBytes = 64, 168
 	// It takes so much more in a bundle, beside the label, with traits of its own, and with a parked acquire.
-	bundledBytes, privateBytes, parkedBytes = 260, 280, 16
+	bundledBytes, privateBytes, parkedBytes = 50, 280, 16
 	receiptSavedBytes, receiptIndexBytes    = 20, 96
 	// While a disk is only low, values may still grow to this size.
 	smallValueBytes = 4 << 10

@@ -74,6 +74,9 @@ func (c *testCell) command(command *wire.Command) []*wire.Result {
 	c.last++
 	var results wire.Results
 	require.NoError(c.t, results.UnmarshalVT(c.Apply(c.last, wire.Encode(command), true)))
+	if c.records.len() <= mostChecked {
+		c.checkIndexes()
+	}
 	return results.Results
 }
 

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/wire"
@@ -9,7 +8,23 @@ import (
 
 // owedLots has the labelled records by the acquires to which they owe their lease, origin or place. A cancel names only
 // one record of a lot, which an heir may have deleted or released by the time that it comes.
-type owedLots map[uint64]map[*record]struct{}
+//
+// Most acquires have one record, which is in first. Any others are in more.
+type owedLots struct {
+	first map[uint64]slot
+	more  map[uint64][]slot
+}
+
+func newOwedLots() owedLots { return owedLots{map[uint64]slot{}, map[uint64][]slot{}} }
+
+// of lists an acquire's records in no order.
+func (o owedLots) of(acquire uint64) []slot {
+	first, found := o.first[acquire]
+	if !found {
+		return nil
+	}
+	return append([]slot{first}, o.more[acquire]...)
+}
 
 // mayBeInLot reports whether a record has a label, or had one when it got a grant that is still provisional.
 func (r *record) mayBeInLot() bool {
@@ -21,10 +36,11 @@ func (o owedLots) add(r *record) {
 		return
 	}
 	for acquire := range r.acquires() {
-		if o[acquire] == nil {
-			o[acquire] = map[*record]struct{}{}
+		if first, found := o.first[acquire]; !found {
+			o.first[acquire] = r.slot
+		} else if first != r.slot && !slices.Contains(o.more[acquire], r.slot) {
+			o.more[acquire] = append(o.more[acquire], r.slot)
 		}
-		o[acquire][r] = struct{}{}
 	}
 }
 
@@ -33,8 +49,20 @@ func (o owedLots) remove(r *record) {
 		return
 	}
 	for acquire := range r.acquires() {
-		if delete(o[acquire], r); len(o[acquire]) == 0 {
-			delete(o, acquire)
+		more := o.more[acquire]
+		switch first, found := o.first[acquire]; {
+		case !found:
+		case first != r.slot:
+			more = slices.DeleteFunc(more, func(i slot) bool { return i == r.slot })
+		case len(more) > 0:
+			o.first[acquire], more = more[len(more)-1], more[:len(more)-1]
+		default:
+			delete(o.first, acquire)
+		}
+		if len(more) > 0 {
+			o.more[acquire] = more
+		} else {
+			delete(o.more, acquire)
 		}
 	}
 }
@@ -43,7 +71,9 @@ func (o owedLots) remove(r *record) {
 func (s *State) touchedBy(acquire uint64, h *home, r *record) []*record {
 	records := map[*record]struct{}{}
 	if s.has(cancelsFindLots) {
-		maps.Copy(records, s.owedLots[acquire])
+		for _, i := range s.owedLots.of(acquire) {
+			records[s.records.at(i)] = struct{}{}
+		}
 	}
 	if r != nil {
 		for _, mate := range r.mates() {

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -192,7 +191,7 @@ func TestAHandoffToADeadControllerLeavesNoTrace(t *testing.T) {
 // The indexes of grants must have what a restart would give them, and no deleted record.
 func TestTheIndexesOfGrantsStayInStep(t *testing.T) {
 	afterRandomLog(t, func(t *rapid.T, c *testCell) {
-		want := owedLots{}
+		want := newOwedLots()
 		for _, r := range c.allRecords() {
 			want.add(r)
 			if r.owner.session != nil {
@@ -202,7 +201,7 @@ func TestTheIndexesOfGrantsStayInStep(t *testing.T) {
 			require.False(t, r.provisional && r.pending != nil, r.key)
 			require.False(t, r.rejoins() && r.owner.session == nil && !r.gathering, "%s has yet to rejoin its lot", r.key)
 		}
-		require.True(t, maps.EqualFunc(want, c.owedLots, maps.Equal))
+		requireSameLots(t, want, c.owedLots)
 	})
 }
 

@@ -113,6 +113,9 @@ func (s *State) saveRecords(records []*record) {
 	var saved wire.SavedRecord
 	var owner wire.Claim
 	for i, r := range records {
+		if i%warmedWrites == 0 {
+			s.warmRecords(records[i:])
+		}
 		if r.unsaved = false; r.removed {
 			continue
 		}
@@ -245,7 +248,7 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	records := newRecordStore()
 	*s = State{
 		Cell: s.Cell, chronicle: &chronicle{},
-		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Missed: s.Missed, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: records.byKey(), owedLots: owedLots{}, contested: records.byKey(),
+		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Missed: s.Missed, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: records.byKey(), owedLots: newOwedLots(), contested: records.byKey(),
 		homes: map[string]*home{}, records: records, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordIndex{}, changed: map[string]struct{}{},
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},

@@ -69,6 +69,7 @@ func TestRestartsAndPreloadsChangeNoAnswer(t *testing.T) {
 			steady.last++
 			restarted.last++
 			require.Equal(t, steady.Apply(steady.last, wire.Encode(command), true), restarted.Apply(steady.last, wire.Encode(command), true))
+			steady.checkIndexes()
 			if rapid.Bool().Draw(t, "restart") {
 				restarted.restart()
 			} else {

@@ -2,6 +2,8 @@ package lease
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -51,4 +53,62 @@ func TestSlabsAreUsedAgainAndGivenBack(t *testing.T) {
 	require.Len(t, c.records.slabs, 3)
 	require.Len(t, c.allRecords(), 3*slabRecords)
 	require.Zero(t, c.records.private)
+}
+
+// A cell of up to mostChecked records has its indexes checked after each command of every test.
+const mostChecked = 16
+
+// checkIndexes compares them with the records. One that kept a removed record would later name whichever took its slot.
+func (c *testCell) checkIndexes() {
+	owed, private, kept, listed := newOwedLots(), 0, 0, 0
+	for _, r := range c.allRecords() {
+		owed.add(r)
+		if !r.shared {
+			private++
+		}
+		if r.inMemory() {
+			kept++
+		}
+		if r.held() {
+			require.True(c.t, r.owner.records.Has(r), r.key)
+			listed++
+		}
+	}
+	for _, i := range c.records.removed {
+		if !c.records.at(i).shared {
+			private++
+		}
+	}
+	requireSameLots(c.t, owed, c.owedLots)
+	require.Equal(c.t, private, c.records.private)
+	require.Equal(c.t, kept, c.values.list.len()-len(c.values.free))
+	present := func(r *record) bool {
+		require.Same(c.t, r, c.records.find(r.key))
+		return true
+	}
+	for _, session := range slices.Concat(c.attached, c.ended) {
+		session.records.Ascend(present)
+		for _, set := range []map[*record]struct{}{session.waits, session.unanswered, session.unheard} {
+			maps.Keys(set)(present)
+		}
+		if !session.ended {
+			listed -= session.records.Len()
+		}
+	}
+	require.Zero(c.t, listed)
+	for _, displaced := range c.displaced {
+		displaced.Ascend(present)
+	}
+	for _, p := range c.pools {
+		p.orphans.Ascend(present)
+	}
+	c.contested.Ascend(present)
+}
+
+func requireSameLots(t require.TestingT, want, got owedLots) {
+	require.Len(t, got.first, len(want.first))
+	require.Len(t, got.more, len(want.more))
+	for acquire := range want.first {
+		require.ElementsMatch(t, want.of(acquire), got.of(acquire))
+	}
 }

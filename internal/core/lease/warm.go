@@ -34,6 +34,14 @@ func (s *State) warm(operations []*wire.Operation) {
 			records = append(records, s.records.at(i))
 		}
 	}
+	s.warmed = sum
+	s.warmRecords(records)
+}
+
+// warmRecords reads up to warmedWrites records, their keys, and where their values are.
+func (s *State) warmRecords(records []*record) {
+	records = records[:min(len(records), warmedWrites)]
+	var sum uint64
 	for _, r := range records {
 		sum += uint64(len(r.key)) + uint64(r.size)
 	}
@@ -41,6 +49,9 @@ func (s *State) warm(operations []*wire.Operation) {
 		if r.key != "" {
 			sum += uint64(r.key[0]) + uint64(r.key[len(r.key)-1])
 		}
+		if r.inMemory() {
+			sum += uint64(len(*s.values.of(r)))
+		}
 	}
-	s.warmed = sum
+	s.warmed += sum
 }
