@@ -43,7 +43,17 @@ Thirty real nodes on virtual time lose a region of ten. Each has a controller wi
 | 6 | 6 | Not run | 2.20 |
 | 6 | 30 | Not run | 1.88 |
 
-1.79 s is the gap of an heir in the third region. `TestTheWriteGapDoesNotGrowWithTheCells` keeps this. Virtual time has no cost for computing, so a large burst's extra commits were not measured.
+Virtual time has no cost for computing, so a large burst's extra commits were not measured.
+
+That fault always fell at one moment of the surveys' second. `TestTheWriteGapDoesNotGrowWithTheCells` tries three, with twelve cells, and survivors that have only a quarter more room than is needed:
+
+| | Runs | Median gap, s | Longest gap, s |
+|---|---|---|---|
+| Without calls | 9 | 1.76 to 2.31 | 2.09 to 2.80 |
+| With calls | 12 | 1.74 to 1.90 | 1.88 to 2.67 |
+
+So **the last records of a pool that is nearly full are hardly quicker.** We take it that the two regions, which do not confer, serve the same cells first. Each further round costs about 0.5 s.
+A cell that has called is asked every 0.2 s for 1.5 s, which spares those rounds the wait for a survey. With room for 2.4 times the need, that took the longest gap from 2.18 s in 15 runs to 2.00 s in 6.
 
 ## Rare surveys
 

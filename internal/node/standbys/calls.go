@@ -22,6 +22,9 @@ const (
 	listenPause = 10 * time.Second
 	// callsGather lets the cells of one lost region share a plan. Near replicas answer their surveys within callWait.
 	callsGather, callWait = 10 * time.Millisecond, 30 * time.Millisecond
+	// Regions do not confer, so their first plans may leave a cell short. For callLasts it is asked again every followPeriod,
+	// even once it has dealt, since what members have inherited there is room that other cells cannot have.
+	callLasts, followPeriod = 1500 * time.Millisecond, 200 * time.Millisecond
 )
 
 // line is a surveyor's way of being called by one cell.
@@ -73,23 +76,27 @@ func (v *Surveyor) hear(cell group.ID, wanting uint64, began time.Time) {
 		l.openAt = began.Add(listenPause)
 	}
 	if v.lines[cell] = l; wanting > known {
-		v.calling[cell] = true
+		v.calling[cell] = time.Now()
 		v.called.Notify()
 	}
 }
 
-// answerCalls surveys the cells that have called. An answer that takes longer than callWait calls again, for another plan.
-func (v *Surveyor) answerCalls(ctx context.Context) {
+// answerCalls surveys the cells that have lately called, and reports whether there were any. A late answer serves the next plan.
+func (v *Surveyor) answerCalls(ctx context.Context) bool {
 	cells := v.scope(time.Now())
 	if len(cells) == 0 || !sleep.For(ctx, callsGather) {
-		return
+		return false
 	}
 	v.mu.Lock()
+	maps.DeleteFunc(v.calling, func(_ group.ID, at time.Time) bool { return time.Since(at) > callLasts })
 	calling := slices.Sorted(maps.Keys(v.calling))
-	clear(v.calling)
 	v.mu.Unlock()
+	if len(calling) == 0 {
+		return false
+	}
 	v.listen(calling)
 	answers, asked := v.ask(calling, true)
 	awaitAnswers(answers, asked, callWait, nil)
 	v.replan(cells)
+	return true
 }

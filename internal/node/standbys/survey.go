@@ -65,8 +65,8 @@ type Surveyor struct {
 	members map[uint64]*enrolment
 	cells   map[group.ID]census
 	lines   map[group.ID]line
-	// calling has the cells that lack room, and have not been asked since they said so.
-	calling map[group.ID]bool
+	// calling has the cells that lack room, and when they last said so.
+	calling map[group.ID]time.Time
 	// heardAt is when a cell last answered, and planFrom when the members of a previous surveyor
 	// have had time to arrive.
 	heardAt, planFrom time.Time
@@ -77,7 +77,7 @@ type Surveyor struct {
 func NewSurveyor(config Config) *Surveyor {
 	return &Surveyor{
 		config: config, began: time.Now(), arrival: sleep.NewSignal(), called: sleep.NewSignal(),
-		members: map[uint64]*enrolment{}, cells: map[group.ID]census{}, lines: map[group.ID]line{}, calling: map[group.ID]bool{},
+		members: map[uint64]*enrolment{}, cells: map[group.ID]census{}, lines: map[group.ID]line{}, calling: map[group.ID]time.Time{},
 	}
 }
 
@@ -122,7 +122,7 @@ func (v *Surveyor) Enrol(site string, members []*wire.PoolMember) {
 
 // Run surveys and plans until ctx ends. Without members it sets no timer.
 func (v *Surveyor) Run(ctx context.Context) {
-	var again, paused <-chan time.Time
+	var again, paused, follow <-chan time.Time
 	for {
 		arrival := v.arrival
 		if paused != nil {
@@ -132,7 +132,12 @@ func (v *Surveyor) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-v.called:
-			v.answerCalls(ctx)
+			if v.answerCalls(ctx) {
+				follow = time.After(followPeriod)
+			}
+			continue
+		case <-follow:
+			v.called.Notify()
 			continue
 		case <-paused:
 			paused = nil
@@ -206,13 +211,13 @@ func (r *rota) next(cells []group.ID, period time.Duration, now time.Time) (due 
 	return due
 }
 
-// ask asks the nearest replica of each cell for its pools. A late answer serves the next plan, which one that is urgent calls for.
+// ask asks the nearest replica of each cell for its pools. A late answer serves the next plan. Urgent says that they have called.
 func (v *Surveyor) ask(cells []group.ID, urgent bool) (<-chan struct{}, int) {
 	answers, began := make(chan struct{}, len(cells)), time.Now()
-	// A cell that is slow to answer is not asked again meanwhile, unless it has just called.
+	// A cell that is slow to answer is not asked again meanwhile.
 	cells = slices.DeleteFunc(cells, func(cell group.ID) bool {
 		_, awaited := v.awaited.LoadOrStore(cell, true)
-		return awaited && !urgent
+		return awaited
 	})
 	owedRegions := v.owedRegions()
 	for _, cell := range cells {
@@ -228,9 +233,6 @@ func (v *Surveyor) ask(cells []group.ID, urgent bool) (<-chan struct{}, int) {
 			}
 			if answer, err := response.Answer(); err == nil {
 				v.record(cell, answer.GetStats(), response)
-			}
-			if urgent && time.Since(began) >= callWait {
-				v.called.Notify()
 			}
 		})
 	}
