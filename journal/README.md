@@ -54,6 +54,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Overload
 
 - [Credit, not guesses](credit.md): one window for each stream of writes.
+- [Windows that fit the voters](windows.md): credit for a dense cell's burst, a far voter that keeps up, and quicker copies and failback.
 - [Staying up when the machine is full](overload.md): the first collapse, and its remedies.
 - [Breaking the loops that kept a full fleet collapsed](breaking-the-loops.md): lateness must start no work.
 - [A starved node on a full machine](swamped.md): what a node does with no time to spare.

@@ -130,5 +130,8 @@ func compareAskers(a, b asker) int {
 
 func (r *Replica) tickStreams() {
 	r.streams.Tidy(r.now)
+	if !r.Bursting() {
+		r.streams.firsts.Rest()
+	}
 	r.streams.askers = slices.DeleteFunc(r.streams.askers, func(a asker) bool { return r.now > a.until })
 }

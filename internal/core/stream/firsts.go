@@ -51,6 +51,13 @@ func (f *firsts) learn(reply *wire.Reply, now time.Time) {
 	f.credit = int(min(reply.FirstCredit, maxWindow))
 }
 
+// answered follows learn. A leader of 0.7.0 would never correct what a newer follower's page has named.
+func (f *firsts) answered(bytes int, reply *wire.Reply) {
+	if bytes > 0 && reply.FirstCredit == 0 {
+		f.credit = 0
+	}
+}
+
 // opens reports whether there is enough credit to be worth a frame.
 func (f *firsts) opens() bool {
 	return f.credit == 0 || f.inFlight <= f.credit-min(f.credit/4, frameWeight/2)
@@ -82,6 +89,13 @@ func (b *FirstBudget) Finish(bytes, ahead int, took, roundTrip time.Duration) {
 		b.limit = max(int(float64(ahead)*target.Seconds()/took.Seconds()), leastFirstBudget)
 	case b.limit > 0:
 		b.limit = min(b.limit+bytes, maxWindow)
+	}
+}
+
+// Rest is called outside a burst. The next one starts with all that the voters can hold, however the last one went.
+func (b *FirstBudget) Rest() {
+	if b.open == 0 {
+		b.limit = 0
 	}
 }
 

@@ -32,6 +32,8 @@ func TestFirstWritesKeepToTheCreditThatTheirPagesName(t *testing.T) {
 	s.firsts.learn(&wire.Reply{FirstCredit: 1, Sequence: 1}, c.now)
 	s.land(f)
 	require.Len(t, c.fill(g).operations, 1, "the least credit still brings an answer")
+	s.firsts.answered(size, &wire.Reply{Sequence: 2})
+	require.Greater(t, c.fill(g).firstBytes, credit, "a leader of 0.7.0 names none")
 }
 
 func TestTheBudgetForFirstWritesFollowsWhatTheCellCommits(t *testing.T) {
@@ -47,6 +49,8 @@ func TestTheBudgetForFirstWritesFollowsWhatTheCellCommits(t *testing.T) {
 	commit(room/2, time.Minute)
 	require.Equal(t, leastFirstBudget, b.Within(room))
 	require.Equal(t, 1<<20, b.Within(1<<20))
+	b.Rest()
+	require.Equal(t, room, b.Within(room))
 }
 
 func TestStreamsShareTheBudgetWhileTheySendFirstWrites(t *testing.T) {
