@@ -113,6 +113,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Marks that outlive a power cut](durable-marks.md): restarting without an operator.
 - [A reboot while a region is dark](second-failure.md): regaining slack quickly.
 - [What no recovery protocol can do](impossible-recoveries.md): the arguments behind the promises' assumptions.
+- [Comparing the replicas' states](comparing-replicas.md): finding and replacing one that differs.
 - [Binding disks, maps and messages to a cluster](cluster-identity.md): keeping foreign disks out.
 - [Founding is one act, on named disks](founding-on-named-disks.md): never making a second cluster.
 - [Keeping fences rising across restores and recoveries](fences-across-restores.md): generations and the ledger.
@@ -149,6 +150,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Connections and security
 
 - [Connections between nodes](peer-connections.md): having them ready for a failover.
+- [Lateness ends no connection](late-peers.md): shut windows, slow handshakes and one budget for dials.
 - [Clients' connections: noticing silence, and bounding requests](api-connections.md): keep-alives and limits.
 - [Identities and revocation](identities.md): certificates and roles.
 - [Spreading the list of revoked certificates](revocations.md): nodes pass the list on.
