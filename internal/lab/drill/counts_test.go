@@ -74,7 +74,7 @@ func (d *Drill) addFlows(costs map[int32]cost, sign float64) {
 	}
 }
 
-func TestEveryMessageOfACalmFleetIsCountedAtBothEnds(t *testing.T) {
+func TestVirtualNodesCountEachMessageAtBothEnds(t *testing.T) {
 	virtualtest.Test(t, func(t *testing.T) {
 		var costs map[int32]cost
 		scenario := Scenario{Name: "counted", Play: func(d *Drill) {

@@ -10,23 +10,59 @@ import (
 	"example.com/kestrel/internal/lab/virtual/virtualtest"
 )
 
-var tryAll = flag.Bool("twins.try", false, "play drills that have no twin too. Name them with -run: a flood on unlimited processors takes gigabytes")
+var (
+	allTwins = flag.Bool("twins.all", false, "run every test on virtual time, not only the quick ones")
+	tryAll   = flag.Bool("twins.try", false, "play drills that have no twin too. Name them with -run: a flood on unlimited processors takes gigabytes")
+)
 
-// twins are the drills that also run on virtual time.
-var twins = []string{"region-cut"}
+// These drills also run on virtual time. Each has been seen to fail there on a planted bug: see journal/virtual-time.md.
+var (
+	quickTwins = []string{"region-cut", "pause-site", "node-dies", "blackout"}
+	otherTwins = []string{
+		"region-dark", "two-regions-down", "heirs-die", "burst-crash", "burst-reboot", "dark-then-reboot",
+		"region-deaf", "region-mute", "backbone-split", "link-cut", "flapping", "no-majority", "blips",
+		"site-dies", "sponsors-die", "pause-owner", "pause-leader", "parents-stopped", "controller-crash",
+		"empty-disks", "old-disks", "crash-all", "power-cut", "stalled-disks", "corrupt-disks", "clocks-apart",
+		"calm", "handoff", "prepared-handoff", "drain", "home-moves", "rolling-restart", "rolling-upgrade", "evacuate", "skewed-load",
+		"search-flapping", "search-surge", "search-placement", "search-members-die", "search-pauses", "search-split", "search-flood",
+		"slow-sites", "narrow-sites", "lossy-sites", "stuttering-sites", "starved-sites", "starved-return",
+	}
+)
 
 func TestTwins(t *testing.T) {
 	for _, scenario := range Scenarios() {
-		if !*tryAll && !slices.Contains(twins, scenario.Name) {
-			continue
+		if slices.Contains(quickTwins, scenario.Name) || *allTwins && slices.Contains(otherTwins, scenario.Name) || *tryAll {
+			t.Run(scenario.Name, func(t *testing.T) { testVirtually(t, scenario) })
 		}
-		t.Run(scenario.Name, func(t *testing.T) {
-			t.Parallel()
-			virtualtest.Test(t, func(t *testing.T) {
-				requirePassed(t, playVirtually(t, scenario, testOptions(t, scenario)))
-			})
-		})
 	}
+}
+
+func TestEveryTwinIsADrill(t *testing.T) {
+	var names []string
+	for _, scenario := range Scenarios() {
+		names = append(names, scenario.Name)
+	}
+	require.Subset(t, names, slices.Concat(quickTwins, otherTwins))
+}
+
+func TestVirtualFaults(t *testing.T) {
+	needsAllTwins(t)
+	for _, scenario := range virtualScenarios {
+		t.Run(scenario.Name, func(t *testing.T) { testVirtually(t, scenario) })
+	}
+}
+
+func needsAllTwins(t *testing.T) {
+	if !*allTwins {
+		t.Skip("needs -twins.all")
+	}
+}
+
+func testVirtually(t *testing.T, scenario Scenario) {
+	t.Parallel()
+	virtualtest.Test(t, func(t *testing.T) {
+		requirePassed(t, playVirtually(t, scenario, testOptions(t, scenario)))
+	})
 }
 
 // playVirtually is Run for the body of a virtualtest.Test.

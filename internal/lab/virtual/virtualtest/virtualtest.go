@@ -24,7 +24,7 @@ import (
 )
 
 // Test runs body on virtual time. Whatever its caller did before is done twice, once in each program.
-// The test's own flags are passed on. GOFLAGS=-race puts it under the race detector.
+// The test's own flags are passed on.
 func Test(t *testing.T, body func(*testing.T)) {
 	t.Helper()
 	if virtual.Available {
@@ -35,6 +35,9 @@ func Test(t *testing.T, body func(*testing.T)) {
 		t.Skip("virtual time needs Linux")
 	}
 	program, err := build()
+	if errors.Is(err, errDownloadedGo) {
+		t.Skip(err)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,6 +74,8 @@ func arguments(t *testing.T) []string {
 	return args
 }
 
+var errDownloadedGo = errors.New("virtual time needs an installed Go: the go command allows no overlay on a toolchain that it has downloaded")
+
 var build = sync.OnceValues(func() (*os.File, error) {
 	dir, err := os.MkdirTemp("", "virtualtest")
 	if err != nil {
@@ -82,6 +87,9 @@ var build = sync.OnceValues(func() (*os.File, error) {
 		return nil, fmt.Errorf("go env: %w", err)
 	}
 	goRoot, goMod, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
+	if strings.Contains(goRoot, "golang.org/toolchain@") {
+		return nil, errDownloadedGo
+	}
 	overlay, err := writeOverlay(dir, goRoot, filepath.Dir(goMod))
 	if err != nil {
 		return nil, err
