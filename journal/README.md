@@ -171,6 +171,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [The parts of a replica](parts-of-a-replica.md): six packages, one meaning for each word, and the proof that nothing changed.
 - [What the simulator found](simulator.md): its bugs and blind spots.
 - [Checking millions of operations without a search](history-checker.md): how drills judge a history.
+- [Whole fleets on virtual time](virtual-time.md): pausing, killing and starving real nodes inside one program, and the bugs that the drills' twins catch and miss.
 - [The test network](test-network.md): namespaces with real delay and loss.
 - [One library for the cases](case-library.md): what the copies differed in, and a run of all cases.
 - [Failing disks and wrong clocks under real processes](real-disks-and-clocks.md): faults that the simulator cannot give.
