@@ -57,6 +57,8 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Windows that fit the voters](windows.md): credit for a dense cell's burst, a far voter that keeps up, and quicker copies and failback.
 - [Staying up when the machine is full](overload.md): the first collapse, and its remedies.
 - [Breaking the loops that kept a full fleet collapsed](breaking-the-loops.md): lateness must start no work.
+- [Why busy heirs collapse](the-collapse.md): the loops behind the grown fleet's failure.
+- [One decision for a node](one-decision-for-a-node.md): the cure, in which a node asks its neighbours.
 - [A starved node on a full machine](swamped.md): what a node does with no time to spare.
 - [Asking a late node once](asking-once.md): clients that no longer multiply their calls.
 - [Shedding at the client](shedding-at-the-client.md): reads under a squeeze, and 320 nodes on eight cores.
@@ -95,6 +97,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Ten controllers a site, with scattered records](many-controllers.md): a more realistic load.
 - [Ten times the controllers and records](grown-fleet.md): what grows with them.
 - [The slowest survivor sets the pace](the-slowest-survivor.md): why the grown fleet failed over slowly.
+- [The slice, after the cure](slices-after-the-cure.md): where the time goes on 67 machines.
 
 ## Voters and homes
 
