@@ -210,9 +210,6 @@ func (s *site) discount(pause time.Duration) {
 	if s.settledAt != clock.Never {
 		s.settledAt = s.settledAt.Add(pause)
 	}
-	for i := range s.backlogs {
-		s.backlogs[i].until = s.backlogs[i].until.Add(pause)
-	}
 	for _, h := range s.hosts {
 		if h.expected() {
 			h.expectedUntil, h.heard = h.expectedUntil.Add(pause), h.heard.Add(pause)
