@@ -49,7 +49,13 @@ Each figure is one run's seconds until the heirs had written every record. The f
 **The rules overlap, and no one of them shows by itself.** The limit on scouts is enough to end the collapse, and so is a true gauge. That build also had cheaper records, so even with all off it passed in the two quiet rounds.
 The first build with these rules and nothing else passed in 12 s with no doubt, a few minutes after 0.7.0 had saved 48% and left 30,725 records without an owner on the same cores.
 
-Asking the neighbours can gain nothing here, since they share the node's core. It is there for quotas, and for one full machine among idle ones.
+Asking the neighbours can gain nothing here, since they share the node's core. It is there for quotas, and for one full machine among idle ones. These are single runs of `region-dark` with 21 nodes:
+
+| Quota and load | Asking | Not asking |
+|---|---|---|
+| 7% of a core, 30 controllers a site: write gap p99 | 9.7 s | 9.2 s |
+| 3.5% and 100 controllers, which is too little to finish the set-up: leases written in a minute | 1,566, and rising | 14, and 19 records moved |
+
 More threads gained nothing, and are left out. The case's spinner takes at most 60% of a core, and the fleet sheds work as it fills, so `BUSY=0.85` and `0.9` reach only about 72%.
 
 On 67 machines [the slice](slices-after-the-cure.md) went from 262 evictions and 674,000 doubts to none and 6,000.
