@@ -27,6 +27,8 @@ Sponsors warn of a silent owner at 1.05 s, and grants are due at 1.7. Each surve
 (`internal/core/cell/scarcity.go`). The surveyor asks that cell, and plans with the rules that it had for long TTLs. The members lower their offers elsewhere and raise them there.
 A pool with ample room never calls, and nor does a starved cell. It needs no format: a cell of 0.7.0 refuses the query, and is surveyed as before.
 
+A first version also called once orphans had waited for a second. By its code, a large burst would then have been surveyed 75 times a second while it was dealt. Now their number must stand still.
+
 The shortage has to be latched. Otherwise the room's arrival would end it, and the next plan would take the room away before the expiry.
 
 ## Gain

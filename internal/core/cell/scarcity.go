@@ -14,15 +14,17 @@ import (
 type scarcity struct {
 	// scarce is set when room is first short, and stays until no record wants an heir. Or the room would go again as it came.
 	scarce bool
-	// orphanlessAt is when there last was no orphan.
-	orphanlessAt time.Duration
+	// There were so many orphans at the last review. movedAt is when that number last changed, or was zero.
+	orphans int
+	movedAt time.Duration
 }
 
 // reviewRoom follows each review of the permits.
 func (c *Cell) reviewRoom() {
 	unsettled, orphans := c.state.Backlog()
-	if orphans == 0 {
-		c.orphanlessAt = c.now
+	if orphans == 0 || orphans != c.orphans {
+		c.orphans = orphans
+		c.movedAt = c.now
 	}
 	wanting := unsettled + orphans
 	c.suspectOwners(func(session lease.Session) bool {
@@ -31,8 +33,13 @@ func (c *Cell) reviewRoom() {
 		}
 		return true
 	})
-	// Room that is ample in sum may fit no bundle, or no certificate.
-	c.scarce = wanting > 0 && (c.scarce || c.now-c.orphanlessAt > orphansWait || c.lacksRoom())
+	switch {
+	case wanting == 0:
+		c.scarce = false
+	case !c.scarce && !c.register.Starved:
+		// Room that is ample in sum may fit no bundle, or no certificate. A large burst that is being dealt needs no help.
+		c.scarce = c.now-c.movedAt > orphansWait || c.lacksRoom()
+	}
 	if !c.scarce {
 		wanting = 0
 	}

@@ -18,7 +18,7 @@ const (
 	tierWidth = 10 * time.Millisecond
 	// A deal that could place nothing is not tried again for this long.
 	dealRetry = 500 * time.Millisecond
-	// Orphans that have outlasted two deals call the surveyors, however much room there is.
+	// Orphans of which two deals have placed none call the surveyors, however much room there is.
 	orphansWait = 2 * dealRetry
 	// Heirs are checked once their owner has been cut off for checkAfter, since every session's first renewals make
 	// it seem so. That is repeated after checkLasts, and a cell leaves checkPause between any two.

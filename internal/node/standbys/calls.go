@@ -88,7 +88,10 @@ func (v *Surveyor) answerCalls(ctx context.Context) bool {
 		return false
 	}
 	v.mu.Lock()
-	maps.DeleteFunc(v.calling, func(_ group.ID, at time.Time) bool { return time.Since(at) > callLasts })
+	// A cell that has since said that it is short of processor time is left to the usual surveys.
+	maps.DeleteFunc(v.calling, func(cell group.ID, at time.Time) bool {
+		return time.Since(at) > callLasts || v.cells[cell].starved && v.cells[cell].at.After(at)
+	})
 	calling := slices.Sorted(maps.Keys(v.calling))
 	v.mu.Unlock()
 	if len(calling) == 0 {
