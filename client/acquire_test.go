@@ -260,6 +260,17 @@ func TestASessionAcceptsNothingThatItMayOweToAnEarlierProcess(t *testing.T) {
 	})
 }
 
+// This passes while the fault shows: see docs/known-issues.md.
+func TestAMateThatArrivesAloneAfterItsCancelIsStillShown(t *testing.T) {
+	receipt := client.Receipt{Session: "earlier", Key: key, Request: 1}
+	play(t, client.Controller{Pool: "pool", Capacity: 10, Failed: []client.Receipt{receipt}}, []string{"a:1"}, func(s *scene) {
+		s.a.locked(func() { s.a.readable, s.a.fence = true, 9 })
+		s.is(s.session.Cancel(s.Context(), receipt), nil)
+		s.a.push(at(1, 10, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key + "-mate", Fence: 8, Bundle: "label"}})
+		s.told(client.Granted)
+	})
+}
+
 func TestADeleteOfUnknownOutcomeLeavesTheRecordToItsPool(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()

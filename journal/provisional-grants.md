@@ -88,6 +88,8 @@ The first version passed every scripted test of 0.7.0, and failed this one in th
 | That request is cancelled | 36 | 534 | 24 |
 | Its caller dies unheard | 10 | 676 | 16 |
 
+A deal and its first writes allocate as before (`BenchmarkBurstDeals` and `BenchmarkBurstWrites`), and their times differ by less than the noise.
+
 In the first version each record of a lot went through all the others. No test noticed, since none has so large a bundle with provisional grants.
 
 ## What is left

@@ -6,7 +6,8 @@
 // compared when the write is applied. Every grant takes the next number of the cell's counter,
 // which a moving home carries along, so a record's fences rise across deletes and moves. An
 // operation applies at most once however often it is sent. Nothing here reads a clock: the log
-// says when a session has expired.
+// says when a session has expired. A grant is provisional until it is accepted, and one that is
+// rejected puts back the pool, label, origin and lot that it overwrote.
 //
 // # What is saved
 //

@@ -271,6 +271,20 @@ func TestACancelStopsAFailbackThatIsUnderWay(t *testing.T) {
 	require.Equal(t, []string{"", "pool"}, []string{c.read("h/1").Owner, c.read("h/1").Pool})
 }
 
+// This passes while the fault shows, as it does in format 7: see docs/known-issues.md.
+func TestAnInheritanceThatJoinsARequestedLotStillLosesItsFailback(t *testing.T) {
+	for _, format := range []replica.Format{replica.Format070, replica.Format080} {
+		c, withdrawn := newCell(t), request(4, "h/own")
+		c.SetFormat(format)
+		c.all(createBundle(1, "main", "h/1"), createBundle(2, "main", "h/own"), standBy(2, 1), withdrawn)
+		c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+		require.Equal(t, "b@site", c.records.find("h/1").origin)
+		c.ok(cancel(4, "h/own", withdrawn.Id))
+		c.letGo("h/1", "h/own")
+		require.Equal(t, []string{"c@site", ""}, []string{c.read("h/1").Owner, c.records.find("h/1").origin})
+	}
+}
+
 func TestAFailoverAndAPlainAcquireKeepNoList(t *testing.T) {
 	c := newCell(t)
 	c.fill(50, 0)
