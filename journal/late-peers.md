@@ -37,6 +37,17 @@ So whatever can wait gets what the needed connections leave, and nothing while t
 A budget in measured processor time was rejected: on a crowded machine one preempted handshake would count as fifty, and a fleet would start slowly.
 The rate is a twentieth of a core by the pacer's figures. It was not tuned.
 
+## What it costs a failover
+
+`drill region-dark --regions 3 --sites 10 --records 9000 --writes 500` on three cores, in turn with and without this change alone. All runs passed.
+
+| | Write gap at p99, in s | Median |
+|---|---|---|
+| Without | 1.79, 1.73, 1.80, 1.76, 1.84, 1.76, 1.85 | 1.79 |
+| With | 1.82, 1.89, 1.78, 1.83, 1.71, 1.74, 1.74 | 1.78 |
+
+A fleet so small never empties the budget, so only unit tests have shown it at work.
+
 ## What is not known
 
 None of this has run on many machines, so it is not known how much of the collapse it explains. The metrics `kestrel_transport_dials_total`, `dials_put_off_total`, `second_dials_total`,
