@@ -45,6 +45,10 @@ Thirty real nodes on virtual time lose a region of ten. Each has a controller wi
 | 6 | 6 | Not run | 2.20 |
 | 6 | 30 | Not run | 1.88 |
 
+Real processes on four cores, in turn with 0.7.0, gave a gap at p99 of 2.04, 2.09 and 1.93 s, against 2.65, 2.64 and 2.65. The new build had this release's other changes too.
+
+    kestrel drill region-dark --regions 3 --sites 5 --sites-per-cell 1 --round-trip 80ms --records 3000 --writes 300 --capacity 200 --calm 3.11s --fault-for 4s
+
 Virtual time has no cost for computing, so a large burst's extra commits were not measured.
 
 That fault always fell at one moment of the surveys' second. `TestTheWriteGapDoesNotGrowWithTheCells` tries three, with twelve cells, and survivors that have only a quarter more room than is needed:

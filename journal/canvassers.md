@@ -31,6 +31,8 @@ Twenty sites each look for a host and a home at once, on a fake clock (`go test 
 
 The 15 are a question every 0.5 s while the canvass lasts. A first version had no pause before a canvass. Cells that answer at once then got 110 queries in place of 38.
 
+With the limit of eight cells taken out, five cases on moved hosts and hidden homes passed on real processes. Most of CI's fleets are too small to use another node as canvasser.
+
 ## The followers' descriptors
 
 With 600 cells, followers held up to 2,880 descriptors in the brief's fleet and 3,458 in the grown one. With 152 cells it was 1,133 and 1,349.
