@@ -66,6 +66,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [A full link stayed full](full-links.md): collapse by congestion.
 - [One bad site, in each role](slow-sites.md): keeping its trouble from the others.
 - [A modest controller beside a greedy one](standing-queues.md): fairness among writers.
+- [Lists ask by cell](lists-by-cell.md): pages across many homes.
 - [Reads and watches that cost others little](fair-reads.md): fairness among readers.
 - [Impatient writers on a slow link](impatient-writers.md): writes that run out of time in a row.
 - [Living within a machine](living-within-a-machine.md): budgets for memory and disk.
@@ -148,6 +149,9 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Who asks all cells](canvassers.md): finding a moved host or home.
 - [What no search can know](search-limits.md): the arguments behind its assumptions.
 - [What search costs](search-cost.md): messages, scans and rationing.
+- [Where search's messages go](search-packets.md): a count by kind, what would cut it, and a cheaper scan.
+- [Why a fleet with no fault flagged and refused searches](search-flags.md): brief pauses, and rations.
+- [Counts that are added up in the groups](search-counts.md): sums without duplicates.
 - [Placing work without collisions](search-placement.md): spreads, totals and reservations.
 
 ## Connections and security

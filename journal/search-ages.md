@@ -34,7 +34,7 @@ between two timers never notices, and breaks that.
 | Flag the site whenever a host is 1.7 s late | One retransmission at any host flags its region. In a large fleet that is always |
 | Backdate the batch to when its latest live host was 1.7 s old | Chosen. No timer, and a dead host costs up to 0.8 s of the 3 s, once |
 
-A longer pause is noticed by a late timer, and marks the site partial.
+A longer pause is noticed by a late timer. It marked the site partial, and [now does so only from 1.5 s](search-flags.md).
 
 Two more cases came from working through the sum, not from tests:
 
