@@ -21,6 +21,7 @@ A sum cannot be rid of duplicates afterwards. A host can be in two groups, since
 
 A porter feeds all groups at one instant, so the names seldom differ. When they do, the second request is to the same members, for a few sites. It costs one more round trip.
 The first version could run out of time there, because a member that has just been paused is both late and behind. A late recount now extends the deadline, as a long answer does.
+A simulated storm found one more way to count twice. While `sites_per_shard` changes, a member sends rows of sites that the asker has in another shard. Those are now dropped.
 
 ## Two sites
 

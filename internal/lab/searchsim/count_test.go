@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/lab/searchcheck"
@@ -149,6 +150,20 @@ func TestAHostThatMovesToAnotherSiteCountsOnce(t *testing.T) {
 			require.Positive(t, c.tooMany, "the planted bug: no site marks its newcomers")
 		})
 	}
+}
+
+func TestNoHostCountsTwiceWhileNodesCutTheShardsDifferently(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 12), Hosts: 4800})
+	s.Run(settled)
+	c := s.countAll(s.Hosts, 20*time.Millisecond)
+	for _, sites := range []int{6, 4, 12, 3, 6} {
+		fleet := topology.New(s.Fleet.Regions)
+		fleet.Search.SitesPerShard = sites
+		s.spread(fleet)
+		s.Run(5 * time.Second)
+	}
+	require.Zero(t, c.tooMany+c.tooFew, "%+v", *c)
+	require.Positive(t, c.whole)
 }
 
 func TestCountsKeepThePromiseThroughStorms(t *testing.T) {

@@ -30,6 +30,18 @@ type siteTally struct {
 	contested    bool
 }
 
+// takeCount takes a member's part of a count, and returns the rows to keep. A member that cuts the shards
+// elsewhere also sends those of sites that another shard has added up. Its answer is flagged for that.
+func (c *call) takeCount(rows []table.Row, tally *searchwire.Tally, base clock.Time) []table.Row {
+	if c.recount == nil {
+		c.job.takeTally(c.group, tally, base)
+	}
+	return slices.DeleteFunc(rows, func(row table.Row) bool {
+		_, inShard := c.group.Shard.Position(row.Site)
+		return !inShard
+	})
+}
+
 func (j *job) takeTally(group *groups.Group, tally *searchwire.Tally, base clock.Time) {
 	i := slices.IndexFunc(j.tallies, func(t *shardTally) bool { return t.shard == group.Shard })
 	if i < 0 {
