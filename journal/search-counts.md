@@ -21,15 +21,18 @@ A sum cannot be rid of duplicates afterwards. A host can be in two groups, since
 
 A porter feeds all groups at one instant, so the names seldom differ. When they do, the second request is to the same members, for a few sites. It costs one more round trip.
 The first version could run out of time there, because a member that has just been paused is both late and behind. A late recount now extends the deadline, as a long answer does.
-A simulated storm found one more way to count twice. While `sites_per_shard` changes, a member sends rows of sites that the asker has in another shard. Those are now dropped.
+A simulated storm found one more way to count twice. While `sites_per_shard` changes, a member sends rows of sites that other calls have added up. Those are now dropped.
 
 ## Two sites
 
 The site that a host left cannot know, and may be dead. So the site that it came to marks it for 10 s, and says when it came. Marked hosts travel as rows.
-The node that was asked leaves one out if any sum has a report from before it came, since that may be the host's own. No report over 2.2 s old is added up, so after
-2.5 s both of its reports are rows, and merge by ID.
+If any sum has a report from before such a host came, that may be the host's own. The node that was asked then counts again, and names those hosts, so that every member
+sends them as rows. If they are over 256, or the second count meets further ones, it asks for all rows as before. No report over 2.2 s old is added up, so a count takes two rounds
+only within 2.5 s of an arrival. A fleet that gains several hosts a second will often need the third round, at the old cost. A group of under 128 hosts adds up nothing.
 
-The price is that a truly new host is counted up to 2.5 s late, which the promise allows. A group of under 128 hosts adds up nothing, so small fleets see no change.
+**Our first design left such a host out instead,** since its earlier report would count for it. One simulated storm in 150 showed the flaw: a host whose reports were lost for 5 s
+has no earlier one, and was missing from an unflagged count.
+
 We first meant to mark only hosts whose reporter says that it has used another node. A restarted agent says no such thing.
 
 Nodes of 0.7.0 drop the marks, so counts are added up only from format 8 on. Libraries of 0.7.0 count rows themselves, and are still sent them.

@@ -152,6 +152,18 @@ func TestAHostThatMovesToAnotherSiteCountsOnce(t *testing.T) {
 	}
 }
 
+func TestAHostWhoseEarlierReportsHaveExpiredCountsAsSoonAsItsSiteIsWhole(t *testing.T) {
+	for _, hosts := range []int{900, 3600} {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 3), Hosts: hosts})
+		s.Run(settled)
+		c := s.countAll(s.Hosts, 50*time.Millisecond)
+		s.PauseClient(s.Site("r1-s1"), 7*time.Second)
+		s.Run(12 * time.Second)
+		require.Zero(t, c.tooMany+c.tooFew, "%+v", *c)
+		require.Greater(t, c.whole, 80)
+	}
+}
+
 func TestNoHostCountsTwiceWhileNodesCutTheShardsDifferently(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 12), Hosts: 4800})
 	s.Run(settled)
@@ -188,7 +200,7 @@ func TestCountsKeepThePromiseThroughStorms(t *testing.T) {
 			summary := s.Check(0, 0)
 			require.Empty(t, summary.Examples, replay)
 			require.Positive(t, summary.CheckedComplete, replay)
-			require.Zero(t, c.tooMany, replay)
+			require.Zero(t, c.tooMany+c.tooFew, "%+v: %s", *c, replay)
 			require.Positive(t, c.whole, replay)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/shared/clock"
@@ -19,7 +20,7 @@ import (
 //     matches are fetched again as rows (tally.go).
 //   - At two sites, once it has moved. The site that it came to marks it, and it travels as a row (newcomers.go).
 
-// leastSummed is the size from which a group adds up. Fewer hosts cost little as rows, and new ones then count at once.
+// leastSummed is the size from which a group adds up. Fewer hosts cost little as rows, and new ones then take no second round.
 const leastSummed = 128
 
 // sortedBlock tells the rows of a block apart as a count needs them.
@@ -106,13 +107,13 @@ func (c *counter) add(b *batch) (hosts uint32) {
 			}
 		}
 		rows &^= sorted.newcomers
-		if rows != 0 && sorted.oldest >= c.sumFrom {
+		if rows != 0 && sorted.oldest >= c.sumFrom && len(c.query.Apart) == 0 {
 			hosts += uint32(rows.Len())
 			c.oldest = min(c.oldest, sorted.oldest)
 			continue
 		}
 		for place := range rows.Places {
-			if born := block.Born(place); born >= c.sumFrom {
+			if born := block.Born(place); born >= c.sumFrom && !c.isApart(block, place) {
 				hosts++
 				c.oldest = min(c.oldest, born)
 			} else {
@@ -121,6 +122,11 @@ func (c *counter) add(b *batch) (hosts uint32) {
 		}
 	}
 	return hosts
+}
+
+func (c *counter) isApart(block *table.Block, place int) bool {
+	_, apart := slices.BinarySearch(c.query.Apart, block.Row(place).ID)
+	return apart
 }
 
 // oldestSum is when the oldest report was made that some rows have added up, or Forever.
@@ -134,15 +140,23 @@ func oldestSum(rows []table.Row) clock.Time {
 	return oldest
 }
 
-// settleCount turns a job's tallies into rows. Only the caller's node has seen every sum, so only it can judge the newcomers.
-func (n *Node) settleCount(j *job) {
+// settleCount turns a job's tallies into rows. Only the caller's node has seen every sum, so only it can judge
+// the newcomers. It reports false if it has started the job again.
+func (n *Node) settleCount(j *job) bool {
 	for _, t := range j.tallies {
 		if row, counted := t.total(); counted {
 			n.merge(j, []table.Row{row})
 		}
 	}
 	j.tallies = nil
-	if j.done != nil && len(j.newcomers) > 0 {
-		n.admitNewcomers(j)
+	if j.done == nil || len(j.newcomers) == 0 {
+		return true
 	}
+	unsure := n.admitNewcomers(j)
+	// An answer that has waited for a region in vain is flagged anyway, and would wait as long again.
+	if len(unsure) == 0 || slices.ContainsFunc(j.Covers, func(c handover.Cover) bool { return c.Gap == kestrelv1.Coverage_UNREACHABLE }) {
+		return true
+	}
+	n.countAgain(j, unsure)
+	return false
 }

@@ -4,16 +4,18 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/shared/clock"
-	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
+// mostApart bounds the hosts that a request names.
+const mostApart = 256
+
 // newcomer is a host that has lately arrived at its site. The site that it left cannot know, so there its last report
-// may be in a sum. It therefore counts only once every report in the sums was made after it came.
+// may be in a sum, unless every report in the sums was made after it came. Otherwise the count is made again, with that host as a row everywhere.
 //
-// A host reports to one site at 10 s, and to another at 11 s. At 12 s the sums have reports from 9.9 s on, so it counts
-// only by its old report. At 14 s they have none from before 11.8 s. Both its reports are then rows, which merge by ID.
+// A host reports to one site at 10 s, and to another at 11 s. At 12 s the sums have reports from 9.9 s on, so the count takes
+// two rounds. At 14 s they have none from before 11.8 s. Either way both its reports end up as rows, which merge by ID.
 type newcomer struct {
 	row table.Row
 	// came is a lower bound on when it made its first report for the site.
@@ -54,33 +56,31 @@ func (n *Node) encodeNewcomers(newcomers []newcomer, others []table.Row) (rows [
 	return append(rows, others...), agesMs
 }
 
-// takeNewcomers returns the other rows of an answer.
-func (j *job) takeNewcomers(rows []table.Row, agesMs []uint32, base clock.Time) []table.Row {
-	count := min(len(rows), len(agesMs))
-	for i, row := range rows[:count] {
-		j.newcomers = append(j.newcomers, newcomer{row, base.Back(agesMs[i])})
-	}
-	return rows[count:]
-}
-
-// admitNewcomers adds those to a job's rows that cannot be in its sums.
-func (n *Node) admitNewcomers(j *job) {
+// admitNewcomers adds those to a job's rows that cannot be in its sums, and returns the IDs of the others.
+func (n *Node) admitNewcomers(j *job) (unsure []string) {
 	oldest := oldestSum(j.Rows)
 	admitted := make([]table.Row, 0, len(j.newcomers))
-	first := -1
-	for i, h := range j.newcomers {
-		if h.came.Add(cameMargin) < oldest {
+	for _, h := range j.newcomers {
+		if _, apart := slices.BinarySearch(j.query.Apart, h.row.ID); apart || h.came.Add(cameMargin) < oldest {
 			admitted = append(admitted, h.row)
-		} else if first < 0 || h.came < j.newcomers[first].came {
-			first = i
+		} else {
+			unsure = append(unsure, h.row.ID)
 		}
-	}
-	// The count is whole only while the earlier reports of those that were left out live.
-	if first >= 0 {
-		h := j.newcomers[first]
-		expires := h.came.Add(handover.Oldest - steadyGap)
-		j.Covers = append(j.Covers, handover.Cover{Region: n.layout.Fleet.RegionOf(h.row.Site), Site: h.row.Site, Cut: expires.Add(-handover.Covered)})
 	}
 	j.newcomers = nil
 	n.merge(j, admitted)
+	slices.Sort(unsure)
+	return slices.Compact(unsure)
+}
+
+// countAgain starts a job anew with some hosts kept out of the sums. If they are many, or that has been tried, it has no sums.
+func (n *Node) countAgain(j *job, unsure []string) {
+	q := *j.query
+	if q.Apart = unsure; len(unsure) > mostApart || j.query.Apart != nil {
+		q.Sums, q.Apart = false, nil
+	}
+	n.memory.Jobs.Give(j.owner, j.charged-n.memory.JobBytes)
+	j.query, j.charged = &q, n.memory.JobBytes
+	j.Result, j.positions, j.calls = Result{}, nil, nil
+	n.start(j, n.layout.Scope(j.query), Deadline)
 }

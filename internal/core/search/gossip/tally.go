@@ -30,16 +30,29 @@ type siteTally struct {
 	contested    bool
 }
 
-// takeCount takes a member's part of a count, and returns the rows to keep. A member that cuts the shards
-// elsewhere also sends those of sites that another shard has added up. Its answer is flagged for that.
-func (c *call) takeCount(rows []table.Row, tally *searchwire.Tally, base clock.Time) []table.Row {
-	if c.recount == nil {
-		c.job.takeTally(c.group, tally, base)
+// takeCount takes the tally and the newcomers of an answer, and returns its other rows.
+func (c *call) takeCount(rows []table.Row, answer *searchwire.Answer, base clock.Time) []table.Row {
+	if c.group != nil && c.recount == nil {
+		c.job.takeTally(c.group, answer.Tally, base)
 	}
-	return slices.DeleteFunc(rows, func(row table.Row) bool {
-		_, inShard := c.group.Shard.Position(row.Site)
-		return !inShard
-	})
+	count := min(len(rows), len(answer.NewcomerAgesMs))
+	for i, row := range rows[:count] {
+		if c.asksFor(row.Site) {
+			c.job.newcomers = append(c.job.newcomers, newcomer{row, base.Back(answer.NewcomerAgesMs[i])})
+		}
+	}
+	return slices.DeleteFunc(rows[count:], func(row table.Row) bool { return !c.asksFor(row.Site) })
+}
+
+// asksFor is false of a site that another call may have added up. A member that cuts the shards elsewhere sends
+// rows of those too, and its answer is flagged for that.
+func (c *call) asksFor(site string) bool {
+	if c.group == nil {
+		return true
+	}
+	position, inShard := c.group.Shard.Position(site)
+	_, contested := slices.BinarySearch(c.recount, uint32(position))
+	return inShard && (c.recount == nil || contested)
 }
 
 func (j *job) takeTally(group *groups.Group, tally *searchwire.Tally, base clock.Time) {

@@ -36,8 +36,9 @@ type Query struct {
 	MaxAge time.Duration
 	// DoubtsClocks says that a date suggests a freeze, so that near clocks will not do whoever trusts them.
 	DoubtsClocks bool
-	// Sums says that the query is a count which the groups may add up.
-	Sums bool
+	// Sums says that the query is a count which the groups may add up, but for the hosts of Apart, which is sorted.
+	Sums  bool
+	Apart []string
 	// Salt and places are set by [Query.In].
 	Salt   uint64
 	places Places
