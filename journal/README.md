@@ -83,6 +83,8 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [How many threads a node runs](threads.md): one while idle, more in a burst.
 - [A log of our own](raft-log.md): why the log left Pebble.
 - [Checkpoints: the cost of a write, and the length of a step](checkpoints.md): saving state without stalling it.
+- [A record in 180 bytes](compact-records.md): slabs and shared traits, and what a failover costs for each record.
+- [Writes to a dense cell](dense-writes.md): cache misses, checkpoints, and Valkey beside it.
 - [Why a large home moved and was read slowly](large-home-garbage.md): the cost of 650,000 records in one home.
 - [What timing every operation found](operation-gaps.md): slow paths in each interface.
 
