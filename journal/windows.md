@@ -33,7 +33,7 @@ The dense case has 133,334 records of 1 KiB and six heirs. These are write gaps 
 | 0.7.0 | 31.7, with 586,715 failed first writes | |
 | Lines at the node, and first writes outside the session's limit | | 8.6 |
 | Credit for first writes | 10.0, with none | 7.6, 7.8, 7.4 |
-| All of this page, and smaller records | 8.7 | |
+| All of this page, and smaller records | 8.7, 9.1 | |
 
 At 1,400 MB the cores were then half idle, and the far voter got 26 MB/s whatever its credit. `ss` showed each heir's window stuck at 25 packets. The case loads its records over paths of 10 ms, and then makes them 80.
 Each restart of BBR takes the least round trip of the last five minutes, so it never learned of that. It now goes without restarts on such a path, but takes up to 14 s to recover, and the case waits 8.
@@ -50,7 +50,7 @@ The times run to the next whole second after the last write, so the larger ones 
 | Other scenes | Before | After |
 |---|---|---|
 | `drill region-dark --regions 3 --sites 2,5,5 --records 48000 --writes 600 --value-bytes 4096 --site-bandwidth 100Mbit --fault-for 15s`: write gap and stall at p99. The builds differ in more than this page | 11.0 s; 3.9 s | 6.1 s; 1.1 s |
-| The far voter's case: the first grant | 33 s and more, in the study | 9.2 s with the window, the hold-back and the new copy. 2.4 s with BBR's fix too, but the voter still needed a copy in the calm. 2.4 s with its log kept on disk |
+| The far voter's case: the first grant | 33 s and more, in the study | 9.2 s with the window, the hold-back and the new copy. 2.4 s with BBR's fix too, but the voter still needed a copy in the calm. 2.4 and 2.0 s with its log kept on disk |
 | Creates a second through one node | 1,130 to 4,400, in the study | 6,400 each for two nodes of 1,400 MB, 4,000 at once |
 | Failback of 40,000 records to two controllers | 1,220 a second, in the study | About 5,700, and 8,300 at the peak. Other writes took up to 0.67 s at p99 meanwhile |
 | A wiped voter of 135 MB, 80 ms from its leader, is back | 29 s beside 500 writes a second, in the study | 12.4 s, since those writes have it paced. 5.6 s with none |
