@@ -40,6 +40,11 @@ With the tests' options, on a busy machine. Each figure is one run.
 | `starved-nodes`, with `strain-unseen+no-patience`: longest stall | 1.04 s | 1.20 s |
 | Nine calm nodes' processor time, cores | 0.42 to 0.51 | 0.49, by choice: a wake costs 100 µs |
 
+With its program stopped for 2 s in every 3, `region-cut` passed four times of four, with longest gaps of 1.71 to 1.83 s. Undisturbed, six runs gave 1.67 to 1.81 s.
+
+All 59 tests on virtual time passed in each of seven rounds, over four commits. A round takes about 500 s of processor time.
+Runs differ, so that does not rule out a failure in one run of several hundred. Such a failure keeps its logs and histories, and is a bug to trace.
+
 My first guess for a wake was 25 µs, which made the nodes four times too cheap.
 
 It cannot show:
@@ -52,8 +57,8 @@ It cannot show:
 
 ## The twins
 
-A twin has its drill's scenario, options and verdict. Each has failed on a bug from `experiments/planted-bugs.patch`.
-To repeat one, apply the patch and run `KESTREL_BUG=no-expiry go test ./internal/lab/drill -twins.all -run TestTwins/region-dark`.
+A twin has its drill's scenario, options and verdict. There are 52, and each has failed on a bug from `experiments/planted-bugs.patch`.
+Each pair was run once. To repeat one, apply the patch and run `KESTREL_BUG=no-expiry go test ./internal/lab/drill -twins.all -run TestTwins/region-dark`.
 Bugs marked * were also planted under `calm`, which passed. So the twin's own fault is what shows them.
 
 | Planted | The bug | Twins that failed | How |
@@ -99,6 +104,7 @@ Counting by node found [one bug](bugs/lateness-adds-heartbeats-and-hedges.md).
 | `slow-leader-stays` | The five `-sites` drills. They report a p99 of 3 to 31 times the calm's, but a missed target fails no test | Not run |
 | `sponsors-kept`: a silent sponsor is never replaced | `sponsors-die` | Not run |
 | `one-clock`: a client takes its node's clock for its own | `clocks-apart` | Not run |
+| `permits-by-date`, if it heeds only leaps forward | `clocks-wander` | There is none |
 | `leaves-unannounced+no-neighbour` | `rolling-restart` | Not run. A real node takes longer to start, so it may well fail |
 
 ### Drills without a twin

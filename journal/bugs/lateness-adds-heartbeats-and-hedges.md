@@ -12,7 +12,7 @@ Each pair is the whole fleet, and the node where the rise was largest. They are 
 | 0.8 s | 1.24, 1.87 | 1.35, 1.89 | 1.65, 3.05 | 0.83, 1.54 |
 | 1.6 s | 1.50, 2.12 | 1.71, 2.33 | 1.76, 3.51 | 0.86, 1.61 |
 
-No write failed, and a frozen controller's records were written by their heirs after 2.9, 5.1 and 12.1 s.
+No write failed, and a frozen controller's records were written by their heirs after 2.9, 5.1 and 12.1 s. At 1.6 s, six more runs took 10.7 to 13.8 s.
 
 These causes were read in the code, and not confirmed by taking them out:
 
