@@ -33,4 +33,15 @@ Neither version meets that demand:
 | All voters are told | 0, 14, 47, 2, 19 | 7 | 0 |
 | Two are told | 4, 11, 50, 2, 11 | 15 | 0 |
 
-The test now sweeps 125 phases. It demands none at 0.6 s, and under a tenth at 0.5 s, which is the known issue's edge.
+We looked for a fix first. In the phases that fail, the first ping leaves late in the half second, and the answer to the stale touch meets the second outage.
+Touching as soon as sponsors answer again changed nothing, since the touch waits for that ping too. More pings would be more work for a cell that is only late.
+
+A first replacement allowed a tenth of seed 1's phases to evict, which is weaker than 0.7.0 was. The test now plays five seeds at three gaps, and allows no more evictions than 0.7.0 had in the same 750 runs.
+It still demands none of seed 1 at 0.6 s.
+
+| Evictions in 250 runs | 0.5 s apart | 0.6 s | 0.7 s | In all |
+|---|---|---|---|---|
+| 0.7.0 | 82 | 50 | 27 | 159 |
+| With this change, and the others of its release so far | 78 | 49 | 17 | 144 |
+
+A gap that is 50 ms shorter adds about 30 evictions to one column, so the bound would notice a recovery that took 15 ms longer.

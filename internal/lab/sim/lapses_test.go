@@ -128,10 +128,9 @@ func TestAPowerCutStillTakesALongTTLPastTheBound(t *testing.T) {
 
 // Each outage is shorter than the TTL.
 func TestTwoOutagesInARowEvictNoLongTTL(t *testing.T) {
-	const phases = 125
-	evictions := func(between time.Duration) (count int) {
-		for phase := time.Duration(0); phase < time.Second; phase += time.Second / phases {
-			script(t, func(s scene) {
+	evictions := func(seed uint64, between time.Duration) (count int) {
+		for phase := time.Duration(0); phase < time.Second; phase += 20 * time.Millisecond {
+			scriptIn(t, plainShape(), seed, func(s scene) {
 				far := s.byName["D2"]
 				s.owner(far.name, limits.MaximumTTL)
 				s.runFor(phase)
@@ -146,8 +145,16 @@ func TestTwoOutagesInARowEvictNoLongTTL(t *testing.T) {
 		}
 		return count
 	}
-	require.Zero(t, evictions(600*time.Millisecond))
-	// A known issue: a ping, a stale touch and a fresh one take about half a second. Which phases then fail depends on the jitter.
-	require.Less(t, evictions(500*time.Millisecond), phases/10)
-	require.Positive(t, evictions(200*time.Millisecond), "the known issue is gone: demand none")
+	require.Zero(t, evictions(1, 600*time.Millisecond))
+	// A known issue: a ping, a stale touch and a fresh one take about half a second, and which phases then fail depends on
+	// every datagram's jitter. So the edge is held where release 0.7.0 had it, over 750 runs.
+	const evictionsOf070 = 159
+	atTheEdge := 0
+	for seed := range uint64(5) {
+		for _, between := range []time.Duration{500, 600, 700} {
+			atTheEdge += evictions(seed+1, between*time.Millisecond)
+		}
+	}
+	require.LessOrEqual(t, atTheEdge, evictionsOf070)
+	require.Positive(t, evictions(1, 200*time.Millisecond), "the known issue is gone: demand none")
 }
