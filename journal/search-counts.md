@@ -48,6 +48,8 @@ Nine nodes with 5,000 hosts each, 80 ms apart, on two or three cores. The query 
 | Sums | 1,000 | 0.41, 0.46, 0.38 |
 | Sums, while hosts flap | 300 | 1.0, in one run |
 
+These are for hosts that stay. What a second or third round costs was not measured.
+
 `count_test.go` counts hosts that flap while members lag, and a host that takes six routes among sites. Each shows wrong counts once its mechanism is taken out.
 
 ## Left

@@ -36,7 +36,7 @@ A pause of 1.5 s or more, and any leap of the clock, still mark it partial.
 | 0.4 s | 0.02, 0.34, 0.18% | Hid a new host behind a run of pauses. The part of a pause before its timer was due had counted as running |
 | **0.8 s in which the node is known to have run** | **0.08, 0.20, 0.28%** | Chosen |
 
-In the milder fleet, the first of these fixes already flagged none. What is left is mostly sites that really were silent for 3 s: a batch is up to 1.35 s old before any pause.
+In the milder fleet the fix flags none, in one seed. What is left is mostly sites that really were silent for 3 s: a batch is up to 1.35 s old before any pause.
 On real processes, with one node paused for 1 s in every 4, 0.7.0 flagged 43 to 72% of answers in three runs, and the fix none (`cases/search/brief-pause-flags-site`).
 The fix has not yet run on 500 machines.
 
