@@ -51,3 +51,7 @@ Of those voters' time the replica's goroutine had 56%: pushing values 22%, apply
 
 The page faults suggested that putting off the collection does harm. With cells of five they are only 7% of the time of nodes and controllers. Collecting as usual halved them, and cost as much again in the collector.
 A larger heap in the calm, to have touched pages at hand, gained nothing for 56% more memory. Both are left out.
+
+## A second question
+
+Since those runs, records, checkpoints, windows and standbys have all changed. Does the slice now pass with default settings, and what bounds it with cells of five, with five and `1-2-2`, and with cells of three?
