@@ -1,0 +1,41 @@
+# A review of the tests that 0.8.0 changed
+
+A model-made review, by a model that wrote none of the changes. It read the diffs from 1cd84bd9 to 4acd55f4 of the tests, cases, checkers, loads and CI,
+and the product's most dangerous changes. Verdicts come from reading, unless a run is named.
+
+## Weaker
+
+| Check | What is no longer shown |
+|---|---|
+| `TestTwoOutagesInARowEvictNoLongTTL` | That seed 1 evicts nobody with outages 0.5 s apart. It did in 0.7.0, and now evicts in 4 of 50 phases. The figures below show that this is no regression |
+| `take` in `lab/load` | That two acquires never return one `Lease`. The second now counts as unknown, where the checker saw a fence granted twice. Only wanted records need that, but every load has it |
+| `gateway/scouts_internal_test.go` | That a starved node tells no session that it is blocked. That rule has moved to `onlySlow`, which has no unit test. Nor has `scoutsFor` |
+| The simulator's sponsors | They always tell two voters, so it no longer plays them as they are before format 8 |
+| `cases/run.py` | CI's 40 drawn cases are the same for a whole release. The others run only by hand |
+
+| Evictions in 50 phases of each of 20 seeds | 0.5 s apart | 0.6 s apart |
+|---|---|---|
+| 0.7.0 | 665 | 473 |
+| 0.8.0 | 681 | 470 |
+
+So seed 1 was lucky, and the [bound that replaces it](telling-two-voters.md#a-test-that-passed-by-luck) is fair. But the issue reaches beyond half a second.
+In 600 runs of 0.8.0, 24 evict at 0.8 s, three at 1 s and at 1.2 s, and none at 1.5 s.
+
+## As strict, or rightly replaced
+
+- The three tests of grants that showed known issues now demand the right outcome of the same faults.
+- Search's ration tests follow its new rule, and add bounds on refusals and waits.
+- The simulator's check of strays reads the new list of grants. Its ledger excuses only a state that a script has spoiled.
+- The checkers have only gained figures. `audit/` and `docs/promises.md` are unchanged, and the README has only lost two known issues.
+- Every step of CI still runs, but the experiments have left it. Changed cases now run, a known issue must show, and a case that breaks off is not tried again.
+- The cases that came from earlier reports differ only in their paths. Their helper programs have lost unused parts.
+
+## The product
+
+The review found no fault of safety. It made two runs, each of 6,000 random logs of 250 steps, with pools, bundles, cancels, handoffs and moves among up to six records:
+
+- In format 7, both releases gave the same bytes in every answer, stream, page of a move and saved table. One of them was restarted at random.
+- With format 8 turned on midway, a replica that was restarted at random agreed with one that never was.
+
+It only read the slabs and shared traits, the buffers of checkpoints and the log, copies with many chunks, the comparison of replicas, and withdrawals that voters pass on.
+It did not read the transport, canvassers, lists across homes or virtual time, and only part of search's counts.
