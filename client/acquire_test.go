@@ -228,7 +228,8 @@ func TestAFailbackThatArrivesAfterTheCancelsAnswerIsNotBelieved(t *testing.T) {
 	})
 }
 
-func (*scriptedNode) Cancel(context.Context, *kestrelv1.CancelRequest) (*kestrelv1.CancelResponse, error) {
+func (n *scriptedNode) Cancel(_ context.Context, request *kestrelv1.CancelRequest) (*kestrelv1.CancelResponse, error) {
+	n.locked(func() { n.cancels = append(n.cancels, request.RequestId) })
 	return &kestrelv1.CancelResponse{}, nil
 }
 

@@ -85,6 +85,8 @@ func (c *claim) cancel() {
 		c.undone = result != nil && !result.Late
 		if result != nil || s.life.Err() == nil {
 			c.endUndoing()
+		} else if c.undoing == nil {
+			go s.client.cancelLater(Receipt{s.token, c.key, c.id, c.date})
 		}
 		s.noteReturn(c.key, Fence(result.GetReturnedFence()))
 		c.clear()

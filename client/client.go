@@ -38,6 +38,8 @@ type Client struct {
 	reader atomic.Pointer[node]
 	// hedges has an element for each read that has gone to another node only because it is late.
 	hedges chan struct{}
+	// lateCancel is full while a cancel of a session that has ended is under way.
+	lateCancel chan struct{}
 	// sessions has the running sessions as its keys.
 	sessions sync.Map
 
@@ -68,6 +70,7 @@ func WithTimeout(timeout time.Duration) Option { return func(s *settings) { s.ti
 // first node that answers, moves down the list when that node fails, and returns when the first serves again.
 func Dial(addrs []string, options ...Option) (*Client, error) {
 	c := &Client{settings: settings{timeout: limits.RequestTimeout}, nodes: map[string]*node{}, hedges: make(chan struct{}, mostHedges)}
+	c.lateCancel = make(chan struct{}, 1)
 	for _, option := range options {
 		option(&c.settings)
 	}

@@ -52,6 +52,20 @@ func TestClosingWaitsOnlyBrieflyForACancel(t *testing.T) {
 	})
 }
 
+func TestACancelOutlivesItsSession(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
+		acquire := s.a.next()
+		acquire.queue(at(1, 10, 0))
+		s.is(s.session.Close(s.Context()), nil)
+		s.isUnknown(<-outcome)
+		time.Sleep(time.Minute)
+		s.a.locked(func() {
+			s.holds(len(s.a.cancels) == 1 && s.a.cancels[0] == acquire.GetAcquire().GetRequestId(), "the node got the cancels %v", s.a.cancels)
+		})
+	})
+}
+
 func TestAWaiterIsRefusedOnlyOnceItHasLeftTheQueue(t *testing.T) {
 	for want, answers := range map[error][]*kestrelv1.OperationResult{client.ErrRefused: {{}}, client.ErrUnknown: {nil, {Late: true}}} {
 		for _, answer := range answers {

@@ -36,6 +36,8 @@ type scriptedNode struct {
 	server   *grpc.Server
 	opened   *kestrelv1.OpenSessionRequest
 	renewed  uint64
+	// cancels has the request IDs of those that came outside a session's stream.
+	cancels []uint64
 	// nodeWorks is what the last renewal said, and blocked what the node answers.
 	nodeWorks, blocked bool
 	closed             bool

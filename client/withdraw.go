@@ -138,6 +138,23 @@ func (c *Client) Cancel(ctx context.Context, receipt Receipt) error {
 	})
 }
 
+// cancelLater goes on with a cancel that has outlived its session, for as long as the client lives. A session may leave
+// thousands for a cell that is down, so they take turns.
+func (c *Client) cancelLater(receipt Receipt) {
+	for again := true; again; {
+		select {
+		case c.lateCancel <- struct{}{}:
+		case <-c.life.Done():
+			return
+		}
+		err := c.Cancel(c.life, receipt)
+		again = mayMend(err) && sleep.For(c.life, limits.RenewalPeriod)
+		<-c.lateCancel
+	}
+}
+
+func mayMend(err error) bool { return passing(err) || errors.Is(err, ErrUnknown) }
+
 // Cancel is [Client.Cancel] for a receipt of [Controller.Failed]. The session takes the record's later grants again,
 // unless the error is one that a repeat may mend.
 func (s *Session) Cancel(ctx context.Context, receipt Receipt) error {
@@ -150,7 +167,7 @@ func (s *Session) Cancel(ctx context.Context, receipt Receipt) error {
 	if errors.Is(err, ErrNotFound) {
 		err = nil
 	}
-	if passing(err) || errors.Is(err, ErrUnknown) {
+	if mayMend(err) {
 		return err
 	}
 	s.mu.Lock()
