@@ -18,8 +18,8 @@ type lease struct {
 	controller *controller
 	record     uint32
 	state      atomic.Int32
-	// acquired is set by the first call that returns the lease.
-	acquired atomic.Bool
+	// acquired is set by the first call that returns the lease, and wanted by one that asked for it in its failover.
+	acquired, wanted atomic.Bool
 	// waiter is closed when the state is no longer unwritten.
 	waiter atomic.Pointer[chan struct{}]
 
