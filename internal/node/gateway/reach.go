@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/permit"
+	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/process/threads"
 )
 
@@ -46,7 +47,7 @@ func (s *session) noteBlocked(overdue []group.ID, now time.Time) {
 		s.blocked = append(s.blocked, s.incarnation.public(cell))
 		told = s.server.scouts.admit(s.who.session, uint64(cell), s.scoutsFor(l), now) || told
 	}
-	if !told || s.onlySlow() {
+	if !told || s.onlySlow(threads.Strain()) {
 		s.blocked = nil
 	}
 }
@@ -61,8 +62,7 @@ func (s *session) scoutsFor(l *link) int {
 
 // onlySlow reports whether the node is starved, and the session could gain nothing by asking again or by a move. Whatever it awaits
 // is then likely here and unread. A guest is asking whether to come, so for it the node's own machine counts too.
-func (s *session) onlySlow() bool {
-	node := threads.Strain()
+func (s *session) onlySlow(node strain.Reading) bool {
 	return node.Starved && (s.shared || node.Full && s.guest.Load())
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/strain"
 )
 
 // lookout has a hundred sessions, which renew twice a second.
@@ -60,4 +62,23 @@ func TestAScoutThatHangsOrNeverLooksLosesItsTurn(t *testing.T) {
 		l.told(1, 7, 1)
 	}
 	require.Equal(t, []uint64{2}, l.told(1, 7, 1))
+}
+
+func TestOnlySessionsWithLeasesToLoseScoutTogether(t *testing.T) {
+	owed := &reading{owedSince: time.Now().Add(-time.Minute)}
+	require.Equal(t, 1, (&session{}).scoutsFor(&link{}), "a standby")
+	require.Equal(t, mostScouts, (&session{}).scoutsFor(&link{holds: true}), "an owner")
+	require.Equal(t, mostScouts, (&session{renewedAt: time.Now()}).scoutsFor(&link{reading: owed}), "an heir")
+	require.Equal(t, 1, (&session{shared: true}).scoutsFor(&link{holds: true}), "no neighbour has time")
+}
+
+func TestAStarvedNodeIsOnlySlowIfNoOtherWouldDoBetter(t *testing.T) {
+	starved, swamped := strain.Reading{Starved: true}, strain.Reading{Starved: true, Full: true}
+	guest := &session{}
+	guest.guest.Store(true)
+	require.True(t, (&session{shared: true}).onlySlow(starved))
+	require.False(t, (&session{shared: true}).onlySlow(strain.Reading{Full: true}), "it is punctual")
+	require.False(t, (&session{}).onlySlow(swamped), "a neighbour has time to spare")
+	require.True(t, guest.onlySlow(swamped))
+	require.False(t, guest.onlySlow(starved))
 }
