@@ -117,6 +117,9 @@ func (s *State) accept(r *record) {
 		s.accept070(r)
 		return
 	}
+	if r.recalled && r.pool == "" {
+		s.repool(r)
+	}
 	if !r.hasPending() {
 		return
 	}
@@ -154,6 +157,17 @@ func (s *State) accept(r *record) {
 			p.Rejoins = nil
 		}
 	})
+}
+
+// repool is for a write that a cancel has overtaken. That took an heir's record out of every pool, as one that nobody had used.
+// It now has a value that was acknowledged, and must go on failing over.
+func (s *State) repool(r *record) {
+	pool := r.owner.Controller.Pool
+	for _, mate := range s.heldLot(r) {
+		if mate.pool == "" && pool != "" {
+			s.reindex(mate, func() { mate.edit().pool = pool })
+		}
+	}
 }
 
 // acceptWith changes a record's list as a mate with another list is accepted.

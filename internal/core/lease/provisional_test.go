@@ -259,6 +259,21 @@ func TestACancelRecallsWhatAnotherSessionOwesToItsAcquire(t *testing.T) {
 	}
 }
 
+// The heir's first write was already on its way.
+func TestAWriteBehindACancelKeepsTheRecordInItsHeirsPool(t *testing.T) {
+	c, failed := newCell(t), acquire(1, "h/1")
+	c.ok(failed)
+	c.expires(1)
+	c.ok(standBy(4, 1))
+	c.command(&wire.Command{Deal: deal(4)})
+	c.ok(cancel(1, "h/1", failed.Id))
+	c.ok(write(&wire.Mutation{Key: "h/1", Fence: c.read("h/1").Fence, Value: []byte("used")}))
+	c.letGo("h/1")
+	c.command(&wire.Command{Deal: deal(4)})
+	require.Equal(t, "pool", c.read("h/1").Pool)
+	require.NotEmpty(t, c.read("h/1").Owner)
+}
+
 func TestACancelStopsAFailbackThatIsUnderWay(t *testing.T) {
 	c, failed := newCell(t), acquire(1, "h/1")
 	c.all(failed, standBy(4, 1))
