@@ -55,3 +55,33 @@ A larger heap in the calm, to have touched pages at hand, gained nothing for 56%
 ## A second question
 
 Since those runs, records, checkpoints, windows and standbys have all changed. Does the slice now pass with default settings, and what bounds it with cells of five, with five and `1-2-2`, and with cells of three?
+
+These ran on another 67 machines, in this order. Their hosts withheld 11 to 19% of the time on average, and up to 69% from single ones. The five runs marked * had `--fault-for 16s --recovery 2s`.
+*New* is `39b2ac09`, *between* is `31652744`, and *early* is a build of just after `2f39ef3c`. [runs/slices](runs/slices) has the new build's whole output.
+
+| Build | Cells | Withheld, % | Write gap p50 / p99 / longest, s | Evictions | Others' failed writes | Doubts | Verdict |
+|---|---|---|---|---|---|---|---|
+| New | 20 | 13 | 13.7 / 29.5 / 50.4 | 2,048 | 15,997 | 250,345 | Failed: also 31,742 late grants, and 3 searches refused in the calm |
+| New, `--wanted 0.01` | 5 | 16 | 6.25 / 15.5 / 15.9 | 0 | 249 | 388,429 | Failed |
+| New | 5, `1-2-2` | 18 | 4.45 / 9.42 / 10.3 | 0 | 0 | 20,323 | Passed |
+| Early* | 5 | 12 | 4.50 / 15.2 / 15.8 | 0 | 0 | 6,782 | Passed |
+| New* | 5 | 19 | 5.28 / 22.5 / 23.8 | 0 | 5,167 | 335,823 | Failed: also 1,155 late grants, and [a record with no owner](bugs/write-behind-a-cancel.md) |
+| Between* | 5 | 17 | 4.28 / 8.56 / 9.78 | 0 | 0 | 15,579 | Passed |
+| New* | 5 | 14 | 4.16 / 9.52 / 10.4 | 0 | 0 | 286 | Passed |
+| Early* | 5 | 15 | 3.95 / 7.35 / 8.34 | 1,955 | 2 | 226,464 | Failed |
+| 0.7.0 | 20 | 11 | 11.6 / 26.3 / 53.5 | 0 | 73,288 | 506,191 | Failed: also 23,649 late grants |
+
+The run with cells of three was stopped in its set-up, to make room for the comparison with earlier builds.
+
+**The slice does not pass with default settings, and on these machines the new build shows no gain in the gap over 0.7.0.** It fails a fifth as many writes, but it evicted healthy owners where 0.7.0 did not.
+No run ran away. Nor do the cheaper records and new windows show beside the early build: one build's runs differ twofold, and two runs each cannot rule out a loss.
+
+**Slow machines set the tail.** With cells of five the median stays at 4 to 5 s, but for the run with wanted records. In the run of 22.5 s, each of the last six cells had a needed voter on a machine that lost 26 to 56% of its time in the burst, and three of those were full in the calm already.
+Wanted records took as long as the rest, at 15.4 s, since nothing brings them forward yet.
+
+So what stands in the way, in this order, is:
+
+1. Cells of 20 sites. The fleet splits them by itself, but the drill's fault comes first.
+2. Voters and heirs on machines that have no time to give, which placement does not see, and cells that need every survivor.
+3. Renewals that wait behind a burst. Evictions are rarer, and were not traced.
+4. The calm, which takes half of all cores.
