@@ -85,7 +85,7 @@ func (c *claim) cancel() {
 		c.undone = result != nil && !result.Late
 		if result != nil || s.life.Err() == nil {
 			c.endUndoing()
-		} else if c.undoing == nil {
+		} else {
 			go s.client.cancelLater(Receipt{s.token, c.key, c.id, c.date})
 		}
 		s.noteReturn(c.key, Fence(result.GetReturnedFence()))

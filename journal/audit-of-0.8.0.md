@@ -8,7 +8,7 @@ It saw no lost write, repeated fence or second believer. It broke the rule on fa
 | Breach | Shown by | State |
 |---|---|---|
 | **An heir writes the record before the late cancel.** It [stays in the caller's pool](bugs/written-before-its-cancel.md), and the failed caller inherits it | `SCENE=heir`, in Go, Python and Java. With heirs that write, 12 of 1,123 groups of records ended in the wrong place under random faults, and a failed caller held 3 | Open |
-| **A caller closes its session while it is cut off.** Its [cancel is never sent](bugs/close-drops-its-cancels.md), and its next session gets the record by failback | `SCENE=close`, in all three | At `a10aa886`, fixed for Go and **open for Python and Java**. Their receipts end with the closed session, and the sidecar does not go on with the cancel |
+| **A caller closes its session while it is cut off.** Its [cancel is never sent](bugs/close-drops-its-cancels.md), and its next session gets the record by failback | `SCENE=close`, in all three | At `a10aa886`, fixed for Go and open for Python and Java. Those were [fixed after this test](bugs/close-drops-its-cancels.md). Their receipts end with the closed session, and the sidecar does not go on with the cancel |
 | Nine late cancels of one record leave it in the callers' pool. Eight do not | `SCENE=stack` | Open |
 
 Once, a paused Java caller's `request` succeeded with a lease that was never held, and the bundle did not fail back to it (seed 8007). That looks like the rule for grants that were not heard of.
