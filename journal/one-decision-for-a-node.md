@@ -60,6 +60,22 @@ More threads gained nothing, and are left out. The case's spinner takes at most 
 
 On 67 machines [the slice](slices-after-the-cure.md) went from 262 evictions and 674,000 doubts to none and 6,000.
 
+## In turn with 0.7.0
+
+`1cd84bd9` and `0010321b` took turns three times on a machine of 32 cores that ran nothing else. Each turn ran the case four times side by side, and then the dense drill of [the first table](where-the-time-goes.md) with default cells.
+
+| | 0.7.0 | `0010321b` |
+|---|---|---|
+| The case | Passed 4 of 6; the others saved 70 and 32% | Passed 6 of 6, with all written after 7 to 11 s |
+| With `BUSY=0.85`, which gave cores of 63 to 78% | Passed 3 of 6; the others saved 38 to 49% | Passed 6 of 6, after 9 to 14 s |
+| Dense: write gap p99, s | 2.67, 2.92 | 2.98, 3.50 |
+| Longest stall of other records, s | 0.63, 0.63 | 2.12, 2.23 |
+| Doubts | 6, 3 | 38,521, 19,279 |
+| Nodes' cores; their GB | 9.4, 8.6; 13.8, 13.8 | 8.3, 9.1; 11.4, 11.7 |
+
+One dense run of each was stopped by our limit of 150 s, while the host withheld much time. It also withheld some in the run of 3.50 s.
+**The dense drill did not gain, and may have lost.** The stalls of 2 s were not traced. Earlier runs of 0.6.0 and 0.7.0 had as many doubts now and then.
+
 ## Search
 
 Another change had a node always serve 20 searches a second, so that a calm fleet refuses none. Far past capacity, that cost writes. These are single runs on two cores of a busy machine.
