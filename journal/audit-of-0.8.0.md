@@ -8,7 +8,7 @@ It saw no lost write, repeated fence or second believer. It broke the rule on fa
 | Breach | Shown by | State |
 |---|---|---|
 | **An heir writes the record before the late cancel.** It [stays in the caller's pool](bugs/written-before-its-cancel.md), and the failed caller inherits it | `SCENE=heir`, in Go, Python and Java. With heirs that write, 12 of 1,123 groups of records ended in the wrong place under random faults, and a failed caller held 3 | Open |
-| **A caller closes its session while it is cut off.** Its [cancel is never sent](bugs/close-drops-its-cancels.md), and its next session gets the record by failback | `SCENE=close`, in all three | At `a10aa886`, fixed for Go and open for Python and Java. Those were [fixed after this test](bugs/close-drops-its-cancels.md). Their receipts end with the closed session, and the sidecar does not go on with the cancel |
+| **A caller closes its session while it is cut off.** Its [cancel is never sent](bugs/close-drops-its-cancels.md), and its next session gets the record by failback | `SCENE=close`, in all three | At `63fa3eb6`, fixed for Go and open for Python and Java. Those were [fixed after this test](bugs/close-drops-its-cancels.md). Their receipts end with the closed session, and the sidecar does not go on with the cancel |
 | Nine late cancels of one record leave it in the callers' pool. Eight do not | `SCENE=stack` | Open |
 
 Once, a paused Java caller's `request` succeeded with a lease that was never held, and the bundle did not fail back to it (seed 8007). That looks like the rule for grants that were not heard of.
@@ -38,25 +38,25 @@ A group is one record or a bundle. It is judged if every call for it failed. *Gr
 
 | Environment | Build | Failed calls | Judged | Granted | Result |
 |---|---|---|---|---|---|
-| `ROUNDS=1` | Before `4acd55f4` | | | | No verdict: the checker awaited health while records had no heir |
+| `ROUNDS=1` | Before `2bafaa8f` | | | | No verdict: the checker awaited health while records had no heir |
 | `ROUNDS=1` | The same | 703 | 221 | 171 | Held |
 | `SEED=8001 ROUNDS=5` | The same | 3,946 | 1,231 | 845 | Held |
 | `SEED=8002 ROUNDS=3 GROUPS=800 MOST=2 FAULTS=side-kill/deafen,side-pause/cut-region,kill-leader,cut-node/move` | The same | 4,065 | 1,929 | 880 | 27 flags by the checker's fault, see below |
 | The same | 0.7.0 | 4,063 | 1,928 | 964 | 34 flags of that kind, 6 other misplaced groups, and 4 that a failed Python caller held |
-| The same, with the checker corrected | `4acd55f4` | 4,066 | 1,934 | 886 | Held |
-| `SEED=8003 ROUNDS=4 GROUPS=600 FAULTS=side-kill/deafen,cut-caller,side-pause/split,kill-all/move` | `e6230ccd` | 6,147 | 2,274 | 57 | Held, but the cells were mostly down |
-| `SEED=8004 ROUNDS=4 GROUPS=600` | `e6230ccd` | 5,393 | 1,807 | 1,126 | Held |
-| `SEED=8005 ROUNDS=4 GROUPS=600 FAULTS=side-kill/deafen,cut-caller,pause-caller/split,kill-leader,pause-node,cut-node/move` | `e6230ccd` | 5,747 | 1,990 | 435 | Held |
-| `SEED=8006 ROUNDS=3 GROUPS=600 HEIRS=2` | `a10aa886` | 3,684 | 1,123 | 785 | **Failed:** 12 misplaced. Only in this run did heirs write all that they inherited |
-| `SEED=8007 ROUNDS=3 GROUPS=600` | `a10aa886` | 3,598 | 1,136 | 785 | **Failed:** the one failback above |
-| `SEED=8008 ROUNDS=4 GROUPS=600` | `0010321b` | 5,035 | 1,688 | 973 | Held |
+| The same, with the checker corrected | `2bafaa8f` | 4,066 | 1,934 | 886 | Held |
+| `SEED=8003 ROUNDS=4 GROUPS=600 FAULTS=side-kill/deafen,cut-caller,side-pause/split,kill-all/move` | `bd225704` | 6,147 | 2,274 | 57 | Held, but the cells were mostly down |
+| `SEED=8004 ROUNDS=4 GROUPS=600` | `bd225704` | 5,393 | 1,807 | 1,126 | Held |
+| `SEED=8005 ROUNDS=4 GROUPS=600 FAULTS=side-kill/deafen,cut-caller,pause-caller/split,kill-leader,pause-node,cut-node/move` | `bd225704` | 5,747 | 1,990 | 435 | Held |
+| `SEED=8006 ROUNDS=3 GROUPS=600 HEIRS=2` | `63fa3eb6` | 3,684 | 1,123 | 785 | **Failed:** 12 misplaced. Only in this run did heirs write all that they inherited |
+| `SEED=8007 ROUNDS=3 GROUPS=600` | `63fa3eb6` | 3,598 | 1,136 | 785 | **Failed:** the one failback above |
+| `SEED=8008 ROUNDS=4 GROUPS=600` | `556a6913` | 5,035 | 1,688 | 973 | Held |
 
 The checker had demanded that a released record be free even if its owner was cut off and its release failed. It now also allows the owner's pool in that case. Nobody else has reviewed that change.
 It judges the records that callers have won, and the rest of a waiting bundle, from seed 8003 on.
 
 ### `late-cancels`
 
-| Environment | 0.7.0 | `e6230ccd` | Its control | `a10aa886` |
+| Environment | 0.7.0 | `bd225704` | Its control | `63fa3eb6` |
 |---|---|---|---|---|
 | `SCENE=heir` | Failed | Failed | Held | |
 | `SCENE=heir CALLER=py`, and `java` | | Both failed | | |
@@ -67,28 +67,28 @@ It judges the records that callers have won, and the rest of a waiting bundle, f
 
 ### The rest
 
-All of these held. They ran at `e6230ccd`, unless a row names another build. `OLD` is the program of 0.7.0, and `SMALL` stands for `-fleet 2,2,2 -pace 100ms`.
+All of these held. They ran at `bd225704`, unless a row names another build. `OLD` is the program of 0.7.0, and `SMALL` stands for `-fleet 2,2,2 -pace 100ms`.
 
 | Command | What it did |
 |---|---|
 | `SEED=8201 dense-life` | 120,000 records in one cell. Heirs had written all after 3.4 s, and after 3.8 s once three voters had been emptied and copied |
 | `SEED=8202 OLD=OLD dense-life` | The same after a roll: 5.1 s in the mixed fleet, then 3.6 and 3.8 s |
 | `ONLY_MOVE=1 dense-life`, and on 0.7.0 | Moving 60,000 records on crowded cores held writes for 8.1 and 8.7 s, and put their leases in doubt, as the manual allows |
-| `SEED=8101 SECONDS_OF_LOAD=100 lists-and-counts` (`4acd55f4`) | 736 lists, 3,402 counts |
+| `SEED=8101 SECONDS_OF_LOAD=100 lists-and-counts` (`2bafaa8f`) | 736 lists, 3,402 counts |
 | `SEED=8102 SECONDS_OF_LOAD=160 OLD=OLD lists-and-counts` | 859 lists, 5,505 counts |
-| `SEED=8103 SECONDS_OF_LOAD=160 lists-and-counts` | 1,055 lists, 5,402 counts. Nodes that restarted late in it ran `a10aa886` |
+| `SEED=8103 SECONDS_OF_LOAD=160 lists-and-counts` | 1,055 lists, 5,402 counts. Nodes that restarted late in it ran `63fa3eb6` |
 | 0.7.0's `audit -binary OLD -next bin/kestrel -seed 8301 -rounds 8 SMALL -whole -large 20 -overlap 2 -faults kill,pause,empty-disk,old-disk,controller,isolate-site,move-home -beside roll` | 69,218 saved writes |
 | `audit -seed 8302 -rounds 7 SMALL -whole -python python -java CLASSES -overlap 3 -faults controller,pause,kill,dark-region,move-home,empty-disk,one-way-region -beside member,sidecar` | 69,371 saved writes |
 | `audit -seed 8303 -rounds 7 -fleet 3,3,3 -pace 100ms -whole -guests -feeds -backup -large 20 -overlap 3` | 80,245 saved writes |
-| `audit -seed 8304 -rounds 7 SMALL -whole -holds -python python -guests -overlap 3 -beside move-home` (`a10aa886`) | |
+| `audit -seed 8304 -rounds 7 SMALL -whole -holds -python python -guests -overlap 3 -beside move-home` (`63fa3eb6`) | |
 | `cases/promises/checked-promises bin/kestrel 8401 120 pools=pq large=1` | 19,800 saved writes, 48 faults |
-| `cases/promises/checked-promises bin/kestrel 8403 100 fast=1` (`a10aa886`) | 45,236 saved writes, 30 faults |
+| `cases/promises/checked-promises bin/kestrel 8403 100 fast=1` (`63fa3eb6`) | 45,236 saved writes, 30 faults |
 | `SEED=8701 SECONDS_OF_LOAD=120 cases/history/checked-history` | 29,659 saved writes |
-| `SEED=8702 SECONDS_OF_LOAD=100 cases/history/checked-history` (`0010321b`) | 25,880 saved writes |
+| `SEED=8702 SECONDS_OF_LOAD=100 cases/history/checked-history` (`556a6913`) | 25,880 saved writes |
 | `SEED=8601 cases/permits/checked-believers` | 3,993 saved writes and 17 moves, but only 12 grants |
 | `checked-more bin/kestrel 8402 90` | `checked-promises` with sidecars and backups: 19,642 saved writes, 50 faults |
 | `SEED=8501 checked-fleet-life` | Twelve sites: 10,027 saved writes, 2 faults |
-| `SEED=8502 STEPS=region_cut,new_disk,node_pause,all_power,rolling_restart checked-fleet-life` (`a10aa886`) | 15,341 saved writes, 5 faults |
+| `SEED=8502 STEPS=region_cut,new_disk,node_pause,all_power,rolling_restart checked-fleet-life` (`63fa3eb6`) | 15,341 saved writes, 5 faults |
 
 The last three use checkers of earlier audits, which are not in this repository.
 

@@ -62,9 +62,9 @@ On 67 machines [the slice](slices-after-the-cure.md) went from 262 evictions and
 
 ## In turn with 0.7.0
 
-`1cd84bd9` and `0010321b` took turns three times on a machine of 32 cores that ran nothing else. Each turn ran the case four times side by side, and then the dense drill of [the first table](where-the-time-goes.md) with default cells.
+`1cd84bd9` and `556a6913` took turns three times on a machine of 32 cores that ran nothing else. Each turn ran the case four times side by side, and then the dense drill of [the first table](where-the-time-goes.md) with default cells.
 
-| | 0.7.0 | `0010321b` |
+| | 0.7.0 | `556a6913` |
 |---|---|---|
 | The case | Passed 4 of 6; the others saved 70 and 32% | Passed 6 of 6, with all written after 7 to 11 s |
 | With `BUSY=0.85`, which gave cores of 63 to 78% | Passed 3 of 6; the others saved 38 to 49% | Passed 6 of 6, after 9 to 14 s |

@@ -57,7 +57,7 @@ A larger heap in the calm, to have touched pages at hand, gained nothing for 56%
 Since those runs, records, checkpoints, windows and standbys have all changed. Does the slice now pass with default settings, and what bounds it with cells of five, with five and `1-2-2`, and with cells of three?
 
 These ran on another 67 machines, in this order. Their hosts withheld 11 to 19% of the time on average, and up to 69% from single ones. The five runs marked * had `--fault-for 16s --recovery 2s`.
-*New* is `39b2ac09`, *between* is `31652744`, and *early* is a build of just after `2f39ef3c`. [runs/slices](runs/slices) has the new build's whole output.
+*New* is `003de0e3`, *between* is `31652744`, and *early* is a build of just after `2f39ef3c`. [runs/slices](runs/slices) has the new build's whole output.
 
 | Build | Cells | Withheld, % | Write gap p50 / p99 / longest, s | Evictions | Others' failed writes | Doubts | Verdict |
 |---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # A review of the tests that 0.8.0 changed
 
-A model-made review, by a model that wrote none of the changes. It read the diffs from 1cd84bd9 to 4acd55f4 of the tests, cases, checkers, loads and CI,
+A model-made review, by a model that wrote none of the changes. It read the diffs from 1cd84bd9 to 2bafaa8f of the tests, cases, checkers, loads and CI,
 and the product's most dangerous changes. Verdicts come from reading, unless a run is named.
 
 ## Weaker
