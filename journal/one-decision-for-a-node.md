@@ -74,7 +74,11 @@ On 67 machines [the slice](slices-after-the-cure.md) went from 262 evictions and
 | Nodes' cores; their GB | 9.4, 8.6; 13.8, 13.8 | 8.3, 9.1; 11.4, 11.7 |
 
 One dense run of each was stopped by our limit of 150 s, while the host withheld much time. It also withheld some in the run of 3.50 s.
-**The dense drill did not gain, and may have lost.** The stalls of 2 s were not traced. Earlier runs of 0.6.0 and 0.7.0 had as many doubts now and then.
+On another such machine the new build then took 5.05 s, 0.7.0 took 3.25, and the new build 3.13.
+
+**The dense drill's gap did not gain, and may have lost:** its median is 3.3 s in four runs, against 2.9 s in three. That is not traced.
+The stalls and doubts are most likely those of homes that move, long after the failover. The new build founds fewer cells, and so had moved 11 and 12 homes before the drill ended, where 0.7.0 had moved none.
+The first move that we saw took 1.8 s, and each run's doubts were those of one, two or four of the largest homes. So a fleet that splits its cells puts healthy owners in doubt.
 
 ## Search
 
