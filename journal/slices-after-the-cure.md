@@ -85,3 +85,7 @@ So what stands in the way, in this order, is:
 2. Voters and heirs on machines that have no time to give, which placement does not see, and cells that need every survivor.
 3. Renewals that wait behind a burst. Evictions are rarer, and were not traced.
 4. The calm, which takes half of all cores.
+
+## A third question
+
+Why are healthy owners evicted there, and what are the calm's packets? One machine has shown neither. After that, as the layout, the dealing and the order of work change: what does each gain on real machines?
