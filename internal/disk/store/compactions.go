@@ -63,11 +63,19 @@ func (s *scheduler) takeTurns() {
 		case <-s.ctx.Done():
 			return
 		}
-		if !sleep.For(s.ctx, s.node.restLeft()) || !s.awaitDeletions() || !s.db.Schedule(s) {
+		if !s.awaitEndOfRest() || !s.awaitDeletions() || !s.db.Schedule(s) {
 			s.Done()
 			return
 		}
 	}
+}
+
+// awaitEndOfRest reports false if the database is closing. A rest may be made longer while it lasts.
+func (s *scheduler) awaitEndOfRest() bool {
+	for s.node.restLeft() > 0 && s.ctx.Err() == nil {
+		sleep.For(s.ctx, s.node.restLeft())
+	}
+	return s.ctx.Err() == nil
 }
 
 // awaitDeletions keeps a third copy of a store off a disk that has space for two: Pebble ends a

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -81,7 +80,7 @@ func (y *history) receive(from string, payload []byte) {
 // answer returns nil if the site is busy, as it is while a failover needs the machine, or as it stops.
 func (y *history) answer(request *wire.HistoryRequest) *wire.Answer {
 	h := y.host
-	if h.now() < time.Duration(h.resources.hushedUntil.Load()) {
+	if h.resources.hushed() {
 		return nil
 	}
 	if saved := y.readDisk(request); saved != nil {

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,14 +9,12 @@ import (
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/process/budget"
+	"example.com/kestrel/internal/process/threads"
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// When a failover is near, all replicas put off checkpoints and compactions for this long. They
-	// then get as long again, so that a flapping controller cannot stop them for good.
-	hushFor = 4 * time.Second
-)
+// restFor is how long compactions rest after the last sign of a failover.
+const restFor = time.Second
 
 // resources are what the replicas of a node share: its memory, its disk and its attention.
 type resources struct {
@@ -27,7 +24,8 @@ type resources struct {
 	loans budget.Loans
 	// replayBytes is how much log each replica may load as it starts.
 	replayBytes int
-	hushedUntil atomic.Int64
+	// upkeep is the checkpoints, the compactions and the reading of history.
+	upkeep threads.Chore
 }
 
 func newResources(h *Host, replicas int) *resources {
@@ -57,13 +55,15 @@ func (h *Host) DiskSpace() *wire.Echo_Room {
 	return &wire.Echo_Room{Free: space.Free, Reserve: space.Reserve, Largest: space.Largest}
 }
 
-// hush is called while a failover is near.
-func (m *resources) hush(now time.Duration) {
-	if until := m.hushedUntil.Load(); (until == 0 || now > time.Duration(until)+hushFor) && m.hushedUntil.CompareAndSwap(until, int64(now+hushFor)) {
-		// On a short disk checkpoints wait for compactions, and the failover's writes for checkpoints.
-		if m.disk.Space().Shortage == wire.Shortage_ENOUGH {
-			m.disk.Rest(hushFor)
-		}
+// hushed reports whether a failover needs the machine.
+func (m *resources) hushed() bool { return !m.upkeep.MayBesideOwners() }
+
+// hush is called while a failover is near or under way.
+func (m *resources) hush() {
+	threads.NoteFailover()
+	// On a short disk checkpoints wait for compactions, and the failover's writes for checkpoints.
+	if m.hushed() && m.disk.Space().Shortage == wire.Shortage_ENOUGH {
+		m.disk.Rest(restFor)
 	}
 }
 
@@ -85,7 +85,7 @@ func (t *tenant) allow(use replica.Use) replica.Allowance {
 	space := h.resources.disk.Space()
 	allowed := replica.Allowance{
 		Log: t.log.Use(use.Log), Preloaded: t.preloaded.Use(use.Preloaded), Events: t.events.Use(use.Events),
-		Disk: int(space.LogBytes), Slack: int(space.SlackBytes), Hushed: h.now() < time.Duration(h.resources.hushedUntil.Load()),
+		Disk: int(space.LogBytes), Slack: int(space.SlackBytes), Hushed: h.resources.hushed(),
 	}
 	allowed.Loan = t.loan.Use(use.Borrowed, use.Bursting)
 	if t.index.Use(use.Index); t.index.Overdrawn() || space.Shortage != wire.Shortage_ENOUGH {
