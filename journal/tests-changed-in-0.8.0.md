@@ -39,3 +39,8 @@ The review found no fault of safety. It made two runs, each of 6,000 random logs
 
 It only read the slabs and shared traits, the buffers of checkpoints and the log, copies with many chunks, the comparison of replicas, and withdrawals that voters pass on.
 It did not read the transport, canvassers, lists across homes or virtual time, and only part of search's counts.
+
+## Cells of five sites
+
+- `TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns` names the size of its cells, since its limits are those of a region with 30. The old default had given it ten.
+- `TestAnUpgradedFleetGetsTheLayoutOfANewOne` expects four cells for 20 sites, where it expected two.

@@ -132,7 +132,7 @@ func shapeFlags(flags *pflag.FlagSet, s *drill.Shape) {
 	flags.IntSliceVar(&s.Sites, "sites", s.Sites, "the sites in each region: one `count`, or a list such as 200,50,120")
 	flags.BoolVar(&s.Uneven, "uneven", false, "give sites from one to eight shares of the records")
 	flags.DurationVar(&s.RoundTrip, "round-trip", 0, "the round trip between all regions (default: 80 to 250 ms)")
-	flags.IntVar(&s.Settings.SitesPerCell, "sites-per-cell", s.Settings.SitesPerCell, "how many sites' homes one cell stores (default: 20, or fewer in a small region)")
+	flags.IntVar(&s.Settings.SitesPerCell, "sites-per-cell", s.Settings.SitesPerCell, "how many sites' homes one cell stores (default 5)")
 	flags.StringVar(&s.Settings.VoterSpread, "voter-spread", s.Settings.VoterSpread, "a quorum's voters in its own region and in each backup")
 }
 

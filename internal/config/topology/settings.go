@@ -14,10 +14,9 @@ const (
 	defaultCluster     = "kestrel"
 	defaultVoterSpread = "2-2-1"
 
-	// Every cell is standing work for the whole fleet, so by default they are large. Only a small
-	// region has smaller ones, so that two leaders share its burst.
-	defaultSitesPerCell        = 20
-	leastCells, leastCellSites = 2, 5
+	// After a region's loss all of a cell's values pass through each surviving voter twice, so cells are small. With five
+	// sites to a cell each site has one replica, and smaller cells would take no work off any. See journal/cell-size.md.
+	defaultSitesPerCell = 5
 
 	voters          = 5
 	votersPerRegion = 2
@@ -30,7 +29,7 @@ const SixVoters = "2-2-2"
 
 // Settings are the fleet-wide choices about placement and speed.
 type Settings struct {
-	// SitesPerCell is how many sites' homes one cell stores. Zero leaves it to the size of the region.
+	// SitesPerCell is how many sites' homes one cell stores. Zero is the default.
 	SitesPerCell int `yaml:"sites_per_cell,omitempty"`
 	// VoterSpread counts a quorum's voters in its own region and then in each backup region.
 	VoterSpread string `yaml:"voter_spread,omitempty"`
@@ -49,11 +48,8 @@ func (s Settings) SessionTTL() time.Duration { return cmp.Or(s.TTL, limits.Defau
 
 // Cells is how many cells a region with so many sites should have.
 func (s Settings) Cells(sites int) int {
-	cellsOf := func(sites, each int) int { return (sites + each - 1) / each }
-	if s.SitesPerCell > 0 {
-		return max(1, cellsOf(sites, s.SitesPerCell))
-	}
-	return max(1, min(cellsOf(sites, leastCellSites), leastCells), cellsOf(sites, defaultSitesPerCell))
+	each := cmp.Or(s.SitesPerCell, defaultSitesPerCell)
+	return max(1, (sites+each-1)/each)
 }
 
 // Spread is VoterSpread as numbers, or nil if it is neither five voters with at most two in a region nor [SixVoters].

@@ -96,7 +96,9 @@ func TestARescuerThatIsDownIsSoonReplaced(t *testing.T) {
 func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 	// Of the 30 cells of a region, so many may copy their state at once.
 	const mostRepairs, mostImprovements = 8, 3
-	f := newFleet(t, topologytest.Reference(5, 200))
+	base := topologytest.Reference(5, 200)
+	base.Settings.SitesPerCell = 7
+	f := newFleet(t, base)
 	founded := map[group.ID][]string{}
 	for id := range f.groups {
 		founded[id] = f.regions(id)
@@ -269,6 +271,6 @@ func TestAnUpgradedFleetGetsTheLayoutOfANewOne(t *testing.T) {
 			replicas[site]++
 		}
 	}
-	require.Equal(t, map[string]int{"r1": 1, "r2": 1}, successors)
-	require.Len(t, replicas, 10, "replicas that fail over together")
+	require.Equal(t, map[string]int{"r1": 2, "r2": 2}, successors)
+	require.Len(t, replicas, 20, "replicas that fail over together")
 }

@@ -10,8 +10,12 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// formerSitesPerCell was the default of 0.3.0, which saved it as if it had been chosen.
-const formerSitesPerCell = 20
+const (
+	// formerSitesPerCell was the default before 0.8.0. 0.3.0 saved it as if it had been chosen.
+	formerSitesPerCell = 20
+	// By that default a region of over five sites had at least so many cells.
+	formerLeastCells = 2
+)
 
 // planRoot works out the root quorum's next change.
 func (r *repairer) planRoot(v *view) *wire.Change {
