@@ -90,6 +90,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		s.ownSite, s.ownAddress = opened.OwnSite, opened.OwnAddress
 	}
 	s.site, s.readableKey = opened.Site, opened.ReadableKey
+	s.cellsCheckFit.Store(opened.ChecksFit)
 	s.noteNeighbours(n, opened.Neighbours)
 	s.unlock()
 	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.forRenewals()).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {

@@ -15,13 +15,15 @@ import (
 // sweptAtOnce bounds the ended reservations that one call deletes at a time.
 const sweptAtOnce = 16
 
-// Reserve takes part of a host that a search has found, for as long as the lease that it returns. However many
-// tools race, the reservations that they hold together never exceed the "NAME_capacity" that the last of them saw.
-// Within about 3 s searches see the rest as "NAME_left". The host must have the label "reserve_in", which names a home.
+// Reserve takes part of a host that a search has found. However many tools race, the reservations that they hold
+// together never exceed the "NAME_capacity" that the last of them saw. Within about 3 s searches see the rest as "NAME_left".
+// The host must have the label "reserve_in", which names a home.
 //
-// It takes one commit, which saves value in the reservation's record, and one read. It fails with [ErrHeld] if too little
-// is left, as may both of two that race for the last part. After any error nothing stays reserved, and the controller
-// has had no event or Work for it. [Lease.Delete] gives the part back. The session must have no pool.
+// It takes one commit, which saves value in the reservation's record. It fails with [ErrHeld] if too little is left.
+// After any error nothing stays reserved, and the controller has had no event or Work for it. [Lease.Delete] gives the part back.
+//
+// If the session has no pool, the reservation ends with its lease. Otherwise it passes to an heir like any record, and stays
+// booked while it waits for one. Its maker may have died before the call returned, so the heir must find out whether the work runs.
 func (s *Session) Reserve(ctx context.Context, host Host, amounts map[string]int64, value []byte) (*Lease, error) {
 	return s.reserve(ctx, host, amounts, value, (*Lease).disclose)
 }
@@ -38,24 +40,39 @@ func (s *Session) reserve(ctx context.Context, host Host, amounts map[string]int
 	if err := s.checkReserving(amounts); err != nil {
 		return nil, err
 	}
+	capacities := map[string]float64{}
 	for name := range amounts {
-		if _, ok := host.Attr(name + reservation.CapacitySuffix); !ok {
+		capacity, ok := host.Attr(name + reservation.CapacitySuffix)
+		if !ok {
 			return nil, failf(ErrInvalid, "host %q reports no %s%s", host.ID, name, reservation.CapacitySuffix)
 		}
+		capacities[name] = capacity
 	}
-	if err := checkFit(host, amounts, amounts); err != nil {
+	checkFit := func(others reservation.Amounts) error {
+		if name := reservation.Amounts(amounts).Lacking(others, capacities); name != "" {
+			return failf(ErrHeld, "host %q has too little %s left", host.ID, name)
+		}
+		return nil
+	}
+	if err := checkFit(nil); err != nil {
 		return nil, err
 	}
 	ctx, cancel := s.client.bound(ctx)
 	defer cancel()
-	lease, err := s.createReservation(ctx, home, host.ID, amounts, value)
+	creation := &kestrelv1.Creation{Value: value}
+	// Without capacities the check is left to this call, and an heir could get the record before that.
+	if s.controller.Pool != "" || s.cellsCheckFit.Load() {
+		creation.Capacities = capacities
+	}
+	lease, err := s.createReservation(ctx, home, host.ID, amounts, creation)
 	if err != nil {
 		return nil, err
 	}
-	reserved, err := s.client.reservedBeside(ctx, lease.Key())
-	if err == nil {
-		reserved.Add(amounts)
-		err = checkFit(host, amounts, reserved)
+	if creation.Capacities == nil {
+		var others reservation.Amounts
+		if others, err = s.client.reservedBeside(ctx, lease.Key()); err == nil {
+			err = checkFit(others)
+		}
 	}
 	if err == nil {
 		err = disclose(lease)
@@ -68,9 +85,9 @@ func (s *Session) reserve(ctx context.Context, host Host, amounts map[string]int
 }
 
 // createReservation returns a withheld lease. The records of ended reservations count towards a quota, so it deletes those if they are in the way.
-func (s *Session) createReservation(ctx context.Context, home, host string, amounts reservation.Amounts, value []byte) (*Lease, error) {
+func (s *Session) createReservation(ctx context.Context, home, host string, amounts reservation.Amounts, creation *kestrelv1.Creation) (*Lease, error) {
 	create := func() (*Lease, error) {
-		wanted := terms{create: &kestrelv1.Creation{Value: value}, withheld: true}
+		wanted := terms{create: creation, withheld: true}
 		return s.acquire(ctx, reservation.Key(home, host, rand.Uint64(), amounts), wanted)
 	}
 	lease, err := create()
@@ -99,7 +116,9 @@ func (l *Lease) giveBack(ctx context.Context) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if l.Delete(l.session.life) != nil {
+		if l.session.controller.Pool != "" {
+			<-l.callOff()
+		} else if l.Delete(l.session.life) != nil {
 			_ = l.Release(l.session.life)
 		}
 	}()
@@ -109,12 +128,31 @@ func (l *Lease) giveBack(ctx context.Context) {
 	}
 }
 
+// callOff cancels the acquire of a withheld reservation, and returns a channel that is closed once that is done. Unlike a delete,
+// that frees the host even if the lease has been lost and the record has passed to the pool.
+func (l *Lease) callOff() <-chan struct{} {
+	s := l.session
+	s.mu.Lock()
+	defer s.unlock()
+	c := l.claimToCancel()
+	s.shun(l.key, l.fence)
+	l.end(ErrReleased)
+	l.drop()
+	s.claims[c.key] = append(s.claims[c.key], c)
+	c.cancel()
+	return c.cleared
+}
+
+// Reserved returns the host and the amounts that the lease's record has reserved. For any other record they are empty and nil.
+func (l *Lease) Reserved() (host string, amounts map[string]int64) { return reservation.Of(l.key) }
+
 // checkReserving refuses what no host could take.
 func (s *Session) checkReserving(amounts map[string]int64) error {
 	switch {
-	case s.controller.Pool != "" || !reservation.Held(s.controller.Name+"@", ""):
-		// An heir could inherit a reservation that had yet to be checked.
-		return failf(ErrInvalid, "a session that reserves can have no pool, nor the name %s", reservation.Sweeper)
+	case !reservation.Held(s.controller.Name+"@", ""):
+		return failf(ErrInvalid, "a session that reserves cannot have the name %s", reservation.Sweeper)
+	case s.controller.Pool != "" && !s.cellsCheckFit.Load():
+		return failf(ErrInvalid, "a session with a pool can reserve only in format 8: upgrade the nodes, and run `kestrel admin finish-upgrade`")
 	case s.drainsTo.Load() > 0:
 		return failf(ErrInvalid, "a session that has drained to a successor can reserve no more")
 	case len(amounts) == 0:
@@ -123,16 +161,6 @@ func (s *Session) checkReserving(amounts map[string]int64) error {
 	for name, amount := range amounts {
 		if amount < 1 || amount > reservation.MaxAmount {
 			return failf(ErrInvalid, "the amount of %s is %d: it must be from 1 to 2^53", name, amount)
-		}
-	}
-	return nil
-}
-
-func checkFit(host Host, wanted, reserved reservation.Amounts) error {
-	for name := range wanted {
-		capacity, _ := host.Attr(name + reservation.CapacitySuffix)
-		if reserved[name] > reservation.MaxAmount || float64(reserved[name]) > capacity {
-			return failf(ErrHeld, "host %q has too little %s left", host.ID, name)
 		}
 	}
 	return nil

@@ -51,8 +51,7 @@ func (l *Lease) undoAcquire() {
 	if l.answers.id == 0 || slices.ContainsFunc(rest, func(mate *Lease) bool { return mate.asked.Load() && !mate.withdrawn.Load() }) {
 		return
 	}
-	c := &claim{session: s, key: l.key, id: l.answers.id, date: l.answers.date, concluded: true, withdrawn: true, cleared: make(chan struct{})}
-	l.answers = acquireName{}
+	c := l.claimToCancel()
 	c.beginUndoing()
 	lot := append([]*Lease{l}, l.companions...)
 	for _, each := range lot {
@@ -65,6 +64,13 @@ func (l *Lease) undoAcquire() {
 			continue
 		}
 	}()
+}
+
+// claimToCancel stands for the acquire that was granted the lease, which it then no longer names.
+func (l *Lease) claimToCancel() *claim {
+	name := l.answers
+	l.answers = acquireName{}
+	return &claim{session: l.session, key: l.key, id: name.id, date: name.date, concluded: true, withdrawn: true, cleared: make(chan struct{})}
 }
 
 // takeBack ends the leases and cancels their acquire, unless the controller has yet to finish with one.

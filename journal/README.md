@@ -155,6 +155,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Why a fleet with no fault flagged and refused searches](search-flags.md): brief pauses, and rations.
 - [Counts that are added up in the groups](search-counts.md): sums without duplicates.
 - [Placing work without collisions](search-placement.md): spreads, totals and reservations.
+- [Reservations that fail over](reservations-in-pools.md): why the cell checks that one fits.
 
 ## Connections and security
 

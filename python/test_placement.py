@@ -34,6 +34,16 @@ class PlacementTest(ClusterCase):
         prefix = lease.key.rpartition("/")[0] + "/"
         self.assertEqual([record.key for record in self.client.records(prefix)], [lease.key])
 
+    def test_a_pools_reservation_outlasts_its_session(self) -> None:
+        labels = {"reserve_in": os.environ["KESTREL_HOME"]}
+        host = kestrel.Host(f"pooled{os.getpid()}", "", 0, {"cores_capacity": 2}, labels)
+        with kestrel.Session(self.client, "placer", pool="placers") as session:
+            lease = kestrel.reserve(self.client, session, host, {"cores": 2})
+            self.assertRaises(kestrel.Held, kestrel.reserve, self.client, session, host, {"cores": 1})
+        self.assertEqual(self.client.get(lease.key).pool, "placers")
+        rival = self.session("rival")
+        self.assertRaises(kestrel.Held, kestrel.reserve, self.client, rival, host, {"cores": 1})
+
     def test_every_name_and_host_counts(self) -> None:
         session, labels = self.session("placer"), {"reserve_in": os.environ["KESTREL_HOME"]}
         for number, name in enumerate(["nvidia.com/gpu", "a//b/", "_-."]):

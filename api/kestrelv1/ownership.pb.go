@@ -694,7 +694,9 @@ type OpenSessionResponse struct {
 	// Empty unless it is known, and another than `site`.
 	OwnSite string `protobuf:"bytes,8,opt,name=own_site,json=ownSite,proto3" json:"own_site,omitempty"`
 	// That of the controller's own node. Its sessions know each other by this once their site has been retired.
-	OwnAddress    string `protobuf:"bytes,9,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	OwnAddress string `protobuf:"bytes,9,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	// The cluster heeds Creation.capacities, as it does from format 8 on.
+	ChecksFit     bool `protobuf:"varint,80,opt,name=checks_fit,json=checksFit,proto3" json:"checks_fit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +792,13 @@ func (x *OpenSessionResponse) GetOwnAddress() string {
 		return x.OwnAddress
 	}
 	return ""
+}
+
+func (x *OpenSessionResponse) GetChecksFit() bool {
+	if x != nil {
+		return x.ChecksFit
+	}
+	return false
 }
 
 type RenewRequest struct {
@@ -961,7 +970,9 @@ type RenewResponse struct {
 	// Pass it on in renewals, so that no move starts that time anew.
 	TimeLeftMs *int32 `protobuf:"zigzag32,130,opt,name=time_left_ms,json=timeLeftMs,proto3,oneof" json:"time_left_ms,omitempty"`
 	// In Renew: the node knows `sent_at_us`. One of 0.6.0 refuses that field in JSON.
-	TakesSentAt   bool `protobuf:"varint,60,opt,name=takes_sent_at,json=takesSentAt,proto3" json:"takes_sent_at,omitempty"`
+	TakesSentAt bool `protobuf:"varint,60,opt,name=takes_sent_at,json=takesSentAt,proto3" json:"takes_sent_at,omitempty"`
+	// As in OpenSessionResponse.
+	ChecksFit     bool `protobuf:"varint,80,opt,name=checks_fit,json=checksFit,proto3" json:"checks_fit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1094,13 @@ func (x *RenewResponse) GetTimeLeftMs() int32 {
 func (x *RenewResponse) GetTakesSentAt() bool {
 	if x != nil {
 		return x.TakesSentAt
+	}
+	return false
+}
+
+func (x *RenewResponse) GetChecksFit() bool {
+	if x != nil {
+		return x.ChecksFit
 	}
 	return false
 }
@@ -1782,7 +1800,10 @@ type Creation struct {
 	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
 	// More records of the home to create in the same step, all or none, within the limits of a
 	// batch. They need a bundle and a request ID, and all the grants then come as events.
-	Mates         []*Creation_Mate `protobuf:"bytes,2,rep,name=mates,proto3" json:"mates,omitempty"`
+	Mates []*Creation_Mate `protobuf:"bytes,2,rep,name=mates,proto3" json:"mates,omitempty"`
+	// The record is a reservation, and these are its host's capacities, by the names in its key. It is made only if it fits
+	// beside the host's other reservations, and otherwise the answer is HELD. A cancel leaves it in no pool. It needs `checks_fit`.
+	Capacities    map[string]float64 `protobuf:"bytes,3,rep,name=capacities,proto3" json:"capacities,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1848,13 @@ func (x *Creation) GetValue() []byte {
 func (x *Creation) GetMates() []*Creation_Mate {
 	if x != nil {
 		return x.Mates
+	}
+	return nil
+}
+
+func (x *Creation) GetCapacities() map[string]float64 {
+	if x != nil {
+		return x.Capacities
 	}
 	return nil
 }
@@ -4585,7 +4613,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bdeclines\x18\x0f \x01(\bR\bdeclines\x12\x1a\n" +
 	"\bpresence\x18\x10 \x01(\fR\bpresence\x12\x1d\n" +
 	"\n" +
-	"single_use\x18< \x01(\bR\tsingleUse\"\xa9\x02\n" +
+	"single_use\x18< \x01(\bR\tsingleUse\"\xc8\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -4598,7 +4626,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\freadable_key\x18\a \x01(\tR\vreadableKey\x12\x19\n" +
 	"\bown_site\x18\b \x01(\tR\aownSite\x12\x1f\n" +
 	"\vown_address\x18\t \x01(\tR\n" +
-	"ownAddress\"\xc6\x02\n" +
+	"ownAddress\x12\x1d\n" +
+	"\n" +
+	"checks_fit\x18P \x01(\bR\tchecksFit\"\xc6\x02\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -4614,7 +4644,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\vbelieves_ms\x18\x84\x01 \x01(\rR\n" +
 	"believesMs\x12\x1c\n" +
 	"\n" +
-	"sent_at_us\x18< \x01(\x04R\bsentAtUs\"\xde\x03\n" +
+	"sent_at_us\x18< \x01(\x04R\bsentAtUs\"\xfd\x03\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
 	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12\x19\n" +
@@ -4632,7 +4662,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04echo\x18\x18 \x01(\fR\x04echo\x12&\n" +
 	"\ftime_left_ms\x18\x82\x01 \x01(\x11H\x00R\n" +
 	"timeLeftMs\x88\x01\x01\x12\"\n" +
-	"\rtakes_sent_at\x18< \x01(\bR\vtakesSentAtB\x0f\n" +
+	"\rtakes_sent_at\x18< \x01(\bR\vtakesSentAt\x12\x1d\n" +
+	"\n" +
+	"checks_fit\x18P \x01(\bR\tchecksFitB\x0f\n" +
 	"\r_time_left_ms\"\xa2\x01\n" +
 	"\fConfirmation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -4704,13 +4736,19 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	" \x01(\x04R\tkeepFence\x12\x1d\n" +
 	"\n" +
 	"recall_for\x18\v \x01(\x06R\trecallFor\x12!\n" +
-	"\fshares_lease\x18\f \x01(\bR\vsharesLease\"\x81\x01\n" +
+	"\fshares_lease\x18\f \x01(\bR\vsharesLease\"\x86\x02\n" +
 	"\bCreation\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
-	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x1a.\n" +
+	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x12D\n" +
+	"\n" +
+	"capacities\x18\x03 \x03(\v2$.kestrel.v1.Creation.CapacitiesEntryR\n" +
+	"capacities\x1a.\n" +
 	"\x04Mate\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x1a=\n" +
+	"\x0fCapacitiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb1\x01\n" +
 	"\x0fAcquireResponse\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x1d\n" +
 	"\n" +
@@ -4970,7 +5008,7 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
@@ -5029,7 +5067,8 @@ var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(*DrainRequest)(nil),           // 54: kestrel.v1.DrainRequest
 	(*DrainResponse)(nil),          // 55: kestrel.v1.DrainResponse
 	(*Creation_Mate)(nil),          // 56: kestrel.v1.Creation.Mate
-	nil,                            // 57: kestrel.v1.FeedRequest.CursorEntry
+	nil,                            // 57: kestrel.v1.Creation.CapacitiesEntry
+	nil,                            // 58: kestrel.v1.FeedRequest.CursorEntry
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -5041,78 +5080,79 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	14, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
 	18, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
 	56, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
-	14, // 9: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
-	5,  // 10: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
-	30, // 11: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
-	34, // 12: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
-	31, // 13: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
-	17, // 14: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
-	20, // 15: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
-	22, // 16: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
-	38, // 17: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
-	36, // 18: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
-	4,  // 19: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
-	19, // 20: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
-	37, // 21: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
-	37, // 22: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
-	41, // 23: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
-	41, // 24: kestrel.v1.ReadPoint.others:type_name -> kestrel.v1.ReadPoint
-	37, // 25: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	41, // 26: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
-	45, // 27: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
-	2,  // 28: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	37, // 29: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	49, // 30: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
-	57, // 31: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
-	48, // 32: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
-	3,  // 33: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
-	45, // 34: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
-	37, // 35: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
-	6,  // 36: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	8,  // 37: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	8,  // 38: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	11, // 39: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	15, // 40: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	17, // 41: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	20, // 42: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	22, // 43: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	24, // 44: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	26, // 45: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	28, // 46: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	31, // 47: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	33, // 48: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	38, // 49: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	40, // 50: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	43, // 51: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	46, // 52: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	50, // 53: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	52, // 54: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	54, // 55: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	7,  // 56: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	9,  // 57: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	9,  // 58: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	12, // 59: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	16, // 60: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	19, // 61: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	21, // 62: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	23, // 63: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	25, // 64: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	27, // 65: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	29, // 66: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	32, // 67: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	35, // 68: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	39, // 69: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	42, // 70: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	44, // 71: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	47, // 72: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	51, // 73: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	53, // 74: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	55, // 75: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	56, // [56:76] is the sub-list for method output_type
-	36, // [36:56] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	57, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
+	14, // 10: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
+	5,  // 11: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
+	30, // 12: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
+	34, // 13: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
+	31, // 14: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
+	17, // 15: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
+	20, // 16: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
+	22, // 17: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
+	38, // 18: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
+	36, // 19: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
+	4,  // 20: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
+	19, // 21: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
+	37, // 22: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
+	37, // 23: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
+	41, // 24: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
+	41, // 25: kestrel.v1.ReadPoint.others:type_name -> kestrel.v1.ReadPoint
+	37, // 26: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	41, // 27: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	45, // 28: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	2,  // 29: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
+	37, // 30: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	49, // 31: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
+	58, // 32: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	48, // 33: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
+	3,  // 34: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
+	45, // 35: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
+	37, // 36: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
+	6,  // 37: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	8,  // 38: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	8,  // 39: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	11, // 40: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	15, // 41: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	17, // 42: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	20, // 43: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	22, // 44: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	24, // 45: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	26, // 46: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	28, // 47: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	31, // 48: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	33, // 49: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	38, // 50: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	40, // 51: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	43, // 52: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	46, // 53: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	50, // 54: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	52, // 55: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	54, // 56: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	7,  // 57: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	9,  // 58: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	9,  // 59: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	12, // 60: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	16, // 61: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	19, // 62: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	21, // 63: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	23, // 64: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	25, // 65: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	27, // 66: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	29, // 67: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	32, // 68: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	35, // 69: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	39, // 70: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	42, // 71: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	44, // 72: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	47, // 73: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	51, // 74: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	53, // 75: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	55, // 76: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	57, // [57:77] is the sub-list for method output_type
+	37, // [37:57] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -5140,7 +5180,7 @@ func file_kestrel_v1_ownership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -77,6 +78,37 @@ var placementTests = map[string]func(user){
 			require.NoError(u, err)
 			require.NoError(u, session.Close(u.Context()))
 		}
+	},
+	"a-pools-reservation-outlives-its-maker": func(u user) {
+		home, where, c := u.Sites[3].Name, `id = "rack/9"`, u.dial(0)
+		u.keepReporting(3, client.HostReport{ID: "rack/9", Attrs: map[string]float64{"cores_capacity": 4}, Labels: map[string]string{"reserve_in": home}})
+		host, all := u.found(c, client.Query{Where: where + " and cores_left = 4"}, 1).Hosts[0], map[string]int64{"cores": 4}
+		maker := u.kestrel(1, "reserve", where, "cores=4", "--pool", "functions")
+		key := maker.event("reserved")["key"].(string)
+		rival, err := c.Open(u.Context(), client.Controller{Name: "rival", TTL: longTTL})
+		require.NoError(u, err)
+		isBooked := func() {
+			_, err := rival.Reserve(u.Context(), host, map[string]int64{"cores": 1}, nil)
+			require.ErrorIs(u, err, client.ErrHeld)
+		}
+		maker.signal(syscall.SIGKILL)
+		u.eventually("the reservation has no owner", func() bool {
+			isBooked()
+			return u.record(c, key).Owner == ""
+		})
+		isBooked()
+
+		leases := make(chan *client.Lease, 8)
+		work := func(_ context.Context, lease *client.Lease) { leases <- lease }
+		_, err = c.Open(u.Context(), client.Controller{Name: "heir", Pool: "functions", Capacity: 1, TTL: longTTL, Work: work})
+		require.NoError(u, err)
+		inherited := receive(u, leases)
+		id, amounts := inherited.Reserved()
+		require.Equal(u, []any{"rack/9", all}, []any{id, amounts})
+		isBooked()
+		require.NoError(u, inherited.Delete(u.Context()))
+		_, err = rival.Reserve(u.Context(), host, all, nil)
+		require.NoError(u, err)
 	},
 	"rivals-share-a-host-and-never-overbook-it": func(u user) {
 		home, where := u.Sites[2].Name, `id = "rack/7"`

@@ -20,14 +20,14 @@ func reserveCommand() *cobra.Command {
 		Use:   "reserve QUERY NAME=AMOUNT...",
 		Short: "Reserve part of a matching host until stopped",
 		Long: "Finds a host that matches and has so much left, and holds that part of it. Hosts offer themselves with the label\n" +
-			"reserve_in=HOME and attributes NAME_capacity. A signal gives the part back; if the lease is lost, the exit code is 3.",
+			"reserve_in=HOME and attributes NAME_capacity. A signal gives the part back; if the lease is lost, the exit code is 3.\n" +
+			"With --pool the part stays booked if this command dies, and passes to a standby of that pool.",
 		Example: "  kestrel reserve 'arch = arm64' cores=2 ram=4GiB --order-by cpu",
 		Args:    cobra.MinimumNArgs(2),
 	}
 	var q client.Query
 	controller := controllerFlags(command)
 	flags := command.Flags()
-	_ = flags.MarkHidden("pool")
 	flags.StringVar(&q.OrderBy, "order-by", "", "choose among the hosts that are best by this `attribute`")
 	flags.BoolVar(&q.Descending, "descending", false, "the largest values are best")
 	flags.StringVar(&q.Near, "near", "", "choose among the hosts that are nearest to this `site`")

@@ -109,11 +109,22 @@ type grant struct {
 	Bundle  string `json:"bundle"`
 	Pushed  bool   `json:"pushed"`
 	Doubt   bool   `json:"doubt"`
+	// Reserved is set if the record is a reservation.
+	Reserved *reserved `json:"reserved,omitempty"`
+}
+
+type reserved struct {
+	Host    string           `json:"host"`
+	Amounts map[string]int64 `json:"amounts"`
 }
 
 func grantOf(lease *client.Lease, doubt bool) grant {
 	value, version := lease.Value()
-	return grant{nameOf(lease), notNull(value), version, lease.Bundle(), lease.Pushed(), doubt}
+	g := grant{nameOf(lease), notNull(value), version, lease.Bundle(), lease.Pushed(), doubt, nil}
+	if host, amounts := lease.Reserved(); amounts != nil {
+		g.Reserved = &reserved{host, amounts}
+	}
+	return g
 }
 
 type record struct {

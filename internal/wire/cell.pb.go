@@ -1181,7 +1181,9 @@ type Acquire struct {
 	SharesLease bool   `protobuf:"varint,13,opt,name=shares_lease,json=sharesLease,proto3" json:"shares_lease,omitempty"`
 	// What its grants and its cancel call the acquire, or zero for the operation's ID. The caller chooses this, and a
 	// later session with the same token may choose it again. The node makes the operation's ID, which that one never has.
-	Request       uint64 `protobuf:"fixed64,14,opt,name=request,proto3" json:"request,omitempty"`
+	Request uint64 `protobuf:"fixed64,14,opt,name=request,proto3" json:"request,omitempty"`
+	// As in the API's Creation. From format 8.
+	Capacities    map[string]float64 `protobuf:"bytes,80,rep,name=capacities,proto3" json:"capacities,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,13 @@ func (x *Acquire) GetRequest() uint64 {
 		return x.Request
 	}
 	return 0
+}
+
+func (x *Acquire) GetCapacities() map[string]float64 {
+	if x != nil {
+		return x.Capacities
+	}
+	return nil
 }
 
 // Answered says that the grant of an unnumbered acquire has been passed to its caller. Until then, or
@@ -6649,7 +6658,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[53]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6661,7 +6670,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[53]
+	mi := &file_wire_cell_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6732,7 +6741,7 @@ type Stats_Holdings struct {
 
 func (x *Stats_Holdings) Reset() {
 	*x = Stats_Holdings{}
-	mi := &file_wire_cell_proto_msgTypes[54]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +6753,7 @@ func (x *Stats_Holdings) String() string {
 func (*Stats_Holdings) ProtoMessage() {}
 
 func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[54]
+	mi := &file_wire_cell_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6797,7 +6806,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[55]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6809,7 +6818,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[55]
+	mi := &file_wire_cell_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6892,7 +6901,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[56]
+	mi := &file_wire_cell_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6904,7 +6913,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[56]
+	mi := &file_wire_cell_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6988,7 +6997,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[57]
+	mi := &file_wire_cell_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7000,7 +7009,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[57]
+	mi := &file_wire_cell_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7086,7 +7095,7 @@ type Stats_Pool_Share struct {
 
 func (x *Stats_Pool_Share) Reset() {
 	*x = Stats_Pool_Share{}
-	mi := &file_wire_cell_proto_msgTypes[58]
+	mi := &file_wire_cell_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7098,7 +7107,7 @@ func (x *Stats_Pool_Share) String() string {
 func (*Stats_Pool_Share) ProtoMessage() {}
 
 func (x *Stats_Pool_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[58]
+	mi := &file_wire_cell_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7153,7 +7162,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[59]
+	mi := &file_wire_cell_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7165,7 +7174,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[59]
+	mi := &file_wire_cell_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7205,7 +7214,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[60]
+	mi := &file_wire_cell_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7217,7 +7226,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[60]
+	mi := &file_wire_cell_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7325,7 +7334,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"ownAddress\x12\x1a\n" +
 	"\bdeclines\x18\t \x01(\bR\bdeclines\x12)\n" +
 	"\x10address_unlisted\x18\n" +
-	" \x01(\bR\x0faddressUnlisted\"\xaa\x03\n" +
+	" \x01(\bR\x0faddressUnlisted\"\xb0\x04\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -7347,7 +7356,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"recall_for\x18\f \x01(\x06R\trecallFor\x12!\n" +
 	"\fshares_lease\x18\r \x01(\bR\vsharesLease\x12\x18\n" +
-	"\arequest\x18\x0e \x01(\x06R\arequest\"6\n" +
+	"\arequest\x18\x0e \x01(\x06R\arequest\x12E\n" +
+	"\n" +
+	"capacities\x18P \x03(\v2%.kestrel.wire.Acquire.CapacitiesEntryR\n" +
+	"capacities\x1a=\n" +
+	"\x0fCapacitiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"6\n" +
 	"\bAnswered\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\"|\n" +
@@ -8009,7 +8024,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -8069,23 +8084,24 @@ var file_wire_cell_proto_goTypes = []any{
 	(*SavedSession)(nil),        // 55: kestrel.wire.SavedSession
 	(*SavedCell)(nil),           // 56: kestrel.wire.SavedCell
 	(*SavedReceipts)(nil),       // 57: kestrel.wire.SavedReceipts
-	(*Stats_Lots)(nil),          // 58: kestrel.wire.Stats.Lots
-	(*Stats_Holdings)(nil),      // 59: kestrel.wire.Stats.Holdings
-	(*Stats_Attached)(nil),      // 60: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 61: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 62: kestrel.wire.Stats.Pool.Room
-	(*Stats_Pool_Share)(nil),    // 63: kestrel.wire.Stats.Pool.Share
-	(*Deal_Heir)(nil),           // 64: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 65: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 66: kestrel.wire.Shortage
-	(*Quotas)(nil),              // 67: kestrel.wire.Quotas
-	(*Touch)(nil),               // 68: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 69: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 70: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 71: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 72: kestrel.wire.HostList
-	(*Episode)(nil),             // 73: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 74: kestrel.wire.QuotaUse
+	nil,                         // 58: kestrel.wire.Acquire.CapacitiesEntry
+	(*Stats_Lots)(nil),          // 59: kestrel.wire.Stats.Lots
+	(*Stats_Holdings)(nil),      // 60: kestrel.wire.Stats.Holdings
+	(*Stats_Attached)(nil),      // 61: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 62: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 63: kestrel.wire.Stats.Pool.Room
+	(*Stats_Pool_Share)(nil),    // 64: kestrel.wire.Stats.Pool.Share
+	(*Deal_Heir)(nil),           // 65: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 66: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 67: kestrel.wire.Shortage
+	(*Quotas)(nil),              // 68: kestrel.wire.Quotas
+	(*Touch)(nil),               // 69: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 70: kestrel.wire.AmendHosts
+	(*Touched)(nil),             // 71: kestrel.wire.Touched
+	(*hostwire.HostsQuery)(nil), // 72: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 73: kestrel.wire.HostList
+	(*Episode)(nil),             // 74: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 75: kestrel.wire.QuotaUse
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,   // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -8093,8 +8109,8 @@ var file_wire_cell_proto_depIdxs = []int32{
 	47,  // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
 	48,  // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	49,  // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	66,  // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	67,  // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
+	67,  // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	68,  // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
 	7,   // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10,  // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	12,  // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -8108,93 +8124,94 @@ var file_wire_cell_proto_depIdxs = []int32{
 	21,  // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11,  // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
 	19,  // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	68,  // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	69,  // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	69,  // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	70,  // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
 	18,  // 22: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
 	8,   // 23: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
 	9,   // 24: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
 	8,   // 25: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,   // 26: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17,  // 27: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,   // 28: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	44,  // 29: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	24,  // 30: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,   // 31: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	25,  // 32: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	43,  // 33: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	43,  // 34: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	25,  // 35: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	70,  // 36: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	2,   // 37: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	27,  // 38: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	28,  // 39: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	29,  // 40: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	35,  // 41: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	36,  // 42: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	71,  // 43: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	30,  // 44: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
-	29,  // 45: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
-	29,  // 46: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
-	37,  // 47: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
-	17,  // 48: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,   // 49: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	43,  // 50: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	38,  // 51: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	25,  // 52: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	40,  // 53: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	42,  // 54: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	44,  // 55: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	72,  // 56: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	37,  // 57: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
-	39,  // 58: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
-	3,   // 59: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	38,  // 60: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	41,  // 61: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
-	17,  // 62: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	24,  // 63: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	43,  // 64: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	61,  // 65: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	60,  // 66: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	73,  // 67: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	59,  // 68: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	74,  // 69: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,   // 70: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	34,  // 71: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
-	51,  // 72: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	46,  // 73: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	45,  // 74: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	47,  // 75: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	72,  // 76: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	34,  // 77: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
-	9,   // 78: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	64,  // 79: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,   // 80: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	50,  // 81: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	50,  // 82: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	54,  // 83: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	54,  // 84: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
-	52,  // 85: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
-	41,  // 86: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
-	53,  // 87: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
-	53,  // 88: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
-	9,   // 89: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	65,  // 90: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	66,  // 91: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17,  // 92: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17,  // 93: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	67,  // 94: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	50,  // 95: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
-	58,  // 96: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,   // 97: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	63,  // 98: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	62,  // 99: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	58,  // 100: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25,  // 101: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	58,  // 26: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
+	9,   // 27: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17,  // 28: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,   // 29: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	44,  // 30: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	24,  // 31: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,   // 32: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	25,  // 33: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	43,  // 34: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	43,  // 35: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	25,  // 36: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	71,  // 37: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	2,   // 38: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	27,  // 39: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	28,  // 40: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	29,  // 41: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	35,  // 42: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	36,  // 43: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	72,  // 44: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	30,  // 45: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
+	29,  // 46: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
+	29,  // 47: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
+	37,  // 48: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
+	17,  // 49: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,   // 50: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	43,  // 51: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	38,  // 52: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	25,  // 53: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	40,  // 54: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	42,  // 55: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	44,  // 56: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	73,  // 57: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	37,  // 58: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
+	39,  // 59: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
+	3,   // 60: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	38,  // 61: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	41,  // 62: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
+	17,  // 63: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24,  // 64: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	43,  // 65: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	62,  // 66: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	61,  // 67: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	74,  // 68: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	60,  // 69: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	75,  // 70: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,   // 71: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	34,  // 72: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
+	51,  // 73: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	46,  // 74: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	45,  // 75: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	47,  // 76: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	73,  // 77: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	34,  // 78: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
+	9,   // 79: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	65,  // 80: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,   // 81: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	50,  // 82: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	50,  // 83: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	54,  // 84: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	54,  // 85: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	52,  // 86: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
+	41,  // 87: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
+	53,  // 88: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
+	53,  // 89: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
+	9,   // 90: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	66,  // 91: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	67,  // 92: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17,  // 93: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17,  // 94: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	68,  // 95: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	50,  // 96: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
+	59,  // 97: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,   // 98: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	64,  // 99: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	63,  // 100: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	59,  // 101: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25,  // 102: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -8250,7 +8267,7 @@ func file_wire_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

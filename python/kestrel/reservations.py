@@ -26,15 +26,15 @@ _KEY = re.compile(r"[^/]*/reserved/[^/]*/[^,/]*((?:,[^,=]*=[0-9]+)+)")
 def reserve(
     client: Client, session: Session, host: Host, amounts: Mapping[str, int], value: bytes = b""
 ) -> Lease:
-    """Take part of a host for as long as the lease, or raise Held if too little is left.
+    """Take part of a host, or raise Held if too little is left. After any error nothing stays reserved.
 
-    After any error nothing stays reserved. The session must have no pool.
+    It ends with its lease, unless the session has a pool: it then passes to an heir, and stays booked.
     """
     home = host.labels.get("reserve_in", "")
     if not home or "/" in home:
         raise Invalid(f"host {host.id!r} has no label reserve_in that names the home of its reservations")
-    if session._description["pool"] or (session._description["name"] + "@").startswith(_SWEEPER + "@"):
-        raise Invalid(f"a session that reserves can have no pool, nor the name {_SWEEPER}")
+    if (session._description["name"] + "@").startswith(_SWEEPER + "@"):
+        raise Invalid(f"a session that reserves cannot have the name {_SWEEPER}")
     if not amounts:
         raise Invalid("a reservation needs at least one amount")
     for name, amount in amounts.items():
@@ -47,6 +47,10 @@ def reserve(
     key = prefix + secrets.token_hex(8) + "".join(f",{name}={amounts[name]}" for name in sorted(amounts))
     client = copy.copy(client)
     client.transport = client.transport.for_one_call()
+    if session._description["pool"]:
+        # The cell checks it, since an heir could get it before a check here.
+        capacities = {name: host.attrs[name + "_capacity"] for name in amounts}
+        return _create(client, session, key, value, capacities=capacities)
     lease = _create(client, session, key, value)
     try:
         reserved, ended = _others(client, prefix, key)
@@ -63,12 +67,12 @@ def reserve(
     return lease
 
 
-def _create(client: Client, session: Session, key: str, value: bytes) -> Lease:
+def _create(client: Client, session: Session, key: str, value: bytes, **terms: object) -> Lease:
     """Make a reservation's record. If those of ended ones fill a quota, delete some first."""
     ended = None
     while True:
         try:
-            return session._create(key, value, client.transport.deadline())
+            return session._create(key, value, client.transport.deadline(), **terms)
         except OverQuota:
             if ended is None:
                 _, ended = _others(client, key.partition("/")[0] + "/reserved/", key)

@@ -93,8 +93,8 @@ class Session:
         """Make a record with a value and take its lease, or raise Exists. After Unknown it may exist."""
         return self._create(key, value, self._transport.deadline())
 
-    def _create(self, key: str, value: bytes, deadline: Deadline) -> Lease:
-        return self._acquire(key, {"create": {"value": b64encode(value).decode()}}, deadline)
+    def _create(self, key: str, value: bytes, deadline: Deadline, **terms: object) -> Lease:
+        return self._acquire(key, {"create": {"value": b64encode(value).decode(), **terms}}, deadline)
 
     def create_bundle(self, label: str, values: Mapping[str, bytes]) -> Lease:
         """Create records of one home that move as one, all or none. The rest are the first one's mates."""

@@ -252,7 +252,10 @@ class ControllerTest(unittest.TestCase):
             self.assertEqual(session.leases, [lease])
             lease.delete()
             self.assertTrue(session.reserve(host, {"twigs": 3}).held)
-        self.assertRaises(kestrel.Invalid, self.session("pooled").reserve, host, {"twigs": 1})
+        pooled = self.session("pooled")
+        self.assertEqual(pooled.reserve(host, {"twigs": 3}).reserved, ("python-nest", {"twigs": 3}))
+        pooled.close()
+        self.assertRaises(kestrel.Held, self.session("rival").reserve, host, {"twigs": 1})
 
     def test_scan(self) -> None:
         def visited() -> list[str]:

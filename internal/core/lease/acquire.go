@@ -58,6 +58,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 	mine := waiter{claim: claim{c, requestOf(operation)}, existing: acquire.Existing, recall: acquire.Recall, heir: acquire.Heir, sharesLease: acquire.SharesLease}
 	if len(acquire.Create) > 0 {
 		s.createWhole(h, acquire, mine.claim, result)
+		s.noteReservation(acquire)
 		return
 	}
 	r := s.records.find(acquire.Key)
@@ -147,7 +148,7 @@ func (s *State) checkAcquire(h *home, acquire *wire.Acquire) *wire.Result {
 	case r == nil && s.records.len()+added > maxRecords:
 		return failure(wire.Code_FULL, "the cell has %d records, which is the limit", maxRecords)
 	case r == nil:
-		return cmp.Or(s.refuseCreation(h, acquire), s.refuseRecord(), s.refuseGrowth(acquire.Create))
+		return cmp.Or(s.refuseOverbooking(acquire), s.refuseCreation(h, acquire), s.refuseRecord(), s.refuseGrowth(acquire.Create))
 	}
 	return nil
 }

@@ -151,4 +151,6 @@ const (
 const (
 	// A record keeps a list of the grants that have not been accepted, and any of them can be rejected.
 	provisionalGrants = change(replica.Format080)
+	// A reservation is made only if it fits its host.
+	checkedReservations
 )

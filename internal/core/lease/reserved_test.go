@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/wire"
 )
@@ -82,4 +83,81 @@ func TestAReservationCountsWhileItPassesOnFromAnEndedSession(t *testing.T) {
 			})
 		}
 	}
+}
+
+// reserveCores asks for some of the 4 cores of the host "web", in the session's pool.
+func reserveCores(session, nonce uint64, cores int64) *wire.Operation {
+	key := reservation.Key("h", "web", nonce, reservation.Amounts{"cores": cores})
+	operation := acquire(session, key)
+	made := operation.GetAcquire()
+	made.Queue, made.Create, made.Capacities = false, []*wire.Mutation{{Key: key, Value: []byte("job")}}, map[string]float64{"cores": 4}
+	return operation
+}
+
+func cellThatChecksReservations(t *testing.T) *testCell {
+	c := newCell(t)
+	c.SetFormat(replica.Format080)
+	return c
+}
+
+func TestAPoolsReservationStaysBookedUntilItsHeirGivesItUp(t *testing.T) {
+	c, made := cellThatChecksReservations(t), reserveCores(1, 1, 3)
+	key := made.GetAcquire().Key
+	c.ok(made)
+	moved := emptyCell(t)
+	for i, step := range []func(){
+		func() {},
+		func() { c.command(&wire.Command{Expire: c.expiry(1)}) },
+		func() { c.command(&wire.Command{Deal: deal()}) },
+		c.restart,
+		func() { c.moveTo(moved, 1); c = moved },
+		func() { c.ok(standBy(2, 1)); c.command(&wire.Command{Deal: deal(2)}) },
+	} {
+		step()
+		c.SetFormat(replica.Format080)
+		c.expect(wire.Code_HELD, reserveCores(4, uint64(10+i), 2))
+		require.Len(t, c.allRecords(), 1, "a refused reservation has left a record")
+	}
+	inherited := c.read(key)
+	require.Equal(t, "c@site job", inherited.Owner+" "+string(inherited.Value))
+	c.ok(reserveCores(4, 20, 1))
+	c.ok(release(2, &wire.Release{Key: key, Fence: inherited.Fence}))
+	c.ok(reserveCores(4, 21, 3))
+	require.NotContains(t, c.allRecords(), key, "the ended reservation was not swept")
+	c.expect(wire.Code_HELD, reserveCores(4, 22, 1))
+}
+
+func TestACancelledReservationFreesItsHost(t *testing.T) {
+	expire := func(c *testCell) { c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()}) }
+	inherit := func(c *testCell) {
+		expire(c)
+		c.ok(standBy(2, 1))
+		c.command(&wire.Command{Deal: deal(2)})
+	}
+	for name, meanwhile := range map[string]func(*testCell){"held": func(*testCell) {}, "orphaned": expire, "inherited": inherit} {
+		t.Run(name, func(t *testing.T) {
+			c, made := cellThatChecksReservations(t), reserveCores(1, 1, 4)
+			key := made.GetAcquire().Key
+			c.ok(made)
+			meanwhile(c)
+			c.restart()
+			c.SetFormat(replica.Format080)
+			c.ok(cancel(1, key, made.Id))
+			if heirs := c.read(key); heirs.Owner != "" {
+				require.True(t, c.records.find(key).recalled)
+				c.expect(wire.Code_HELD, reserveCores(4, 2, 1))
+				c.ok(release(2, &wire.Release{Key: key, Fence: heirs.Fence, ToPool: true}))
+			}
+			c.ok(reserveCores(4, 3, 4))
+		})
+	}
+}
+
+func TestAReservationSweepsNothingOutsideItsMakersPrefixes(t *testing.T) {
+	c, first, second := cellThatChecksReservations(t), reserveCores(1, 0xa, 1), reserveCores(2, 0xb, 1)
+	key := first.GetAcquire().Key
+	c.ok(release(1, &wire.Release{Key: key, Fence: c.ok(first).Grant.Fence}))
+	second.GetAcquire().Controller.Prefixes = []string{"h/reserved/web/b"}
+	c.ok(second)
+	require.Contains(t, c.allRecords(), key)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -25,7 +27,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 		}
 		return nil, refusal
 	}
-	if err := checkAcquire(request); err != nil {
+	if err := cmp.Or(checkAcquire(request), g.checkReservation(request)); err != nil {
 		return nil, err
 	}
 	created, err := creation(who, request)
@@ -46,6 +48,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 		Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.certified.Load(),
 		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(), Date: date, KeepFence: request.KeepFence,
 		Unnumbered: request.RequestId == 0, Request: requestID ^ who.mask, SharesLease: request.SharesLease,
+		Capacities: request.Create.GetCapacities(),
 	}}
 	if request.RecallFor != 0 {
 		body.GetAcquire().RecallFor = request.RecallFor ^ who.mask
@@ -105,6 +108,27 @@ func checkAcquire(request *kestrelv1.AcquireRequest) error {
 		return failure.Invalid("a recall waits in the queue, and takes the record with the bundle that it has")
 	}
 	return failure.OfInput(limits.Name("bundle", request.Bundle))
+}
+
+// checkReservation refuses capacities that say nothing of the record that is to be created.
+func (g *Server) checkReservation(request *kestrelv1.AcquireRequest) error {
+	capacities := request.Create.GetCapacities()
+	if len(capacities) == 0 {
+		return nil
+	}
+	_, amounts := reservation.Of(request.Key)
+	if amounts == nil || len(request.Create.Mates) > 0 {
+		return failure.Invalid("capacities are for one record with a key like HOME/reserved/HOST/NONCE,cores=2")
+	}
+	for name := range amounts {
+		if capacity, given := capacities[name]; !given || math.IsNaN(capacity) {
+			return failure.Invalid("the reservation has an amount of %q, but no capacity", name)
+		}
+	}
+	if len(capacities) > len(amounts) {
+		return failure.Invalid("the reservation has a capacity of something that its key has no amount of")
+	}
+	return g.needsFormat8("a reservation with capacities")
 }
 
 // creation lists the records that an acquire is to create, which are held to the limits of a batch.

@@ -24,6 +24,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/permit"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/invitations"
@@ -71,6 +72,8 @@ type Config struct {
 	Codec *reads.Codec
 	// Incarnation, if set, tells the cluster from any that it replaces. It never changes once it is known.
 	Incarnation func() (mark uint32, known bool)
+	// Format, if set, is the one that the fleet has turned on. The default is the newest.
+	Format func() replica.Format
 	// Maps, if set, tells feeds of new homes.
 	Maps reads.Maps
 	// ReadBytes and WatchBytes, if set, replace those shares of the node's memory.

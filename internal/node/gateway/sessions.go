@@ -144,6 +144,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	g.changed.Notify()
 	return &kestrelv1.OpenSessionResponse{
 		Session:         who.token,
+		ChecksFit:       g.hasFormat8(),
 		Site:            controller.Site,
 		OwnSite:         controller.OwnSite,
 		OwnAddress:      s.controller.OwnAddress,

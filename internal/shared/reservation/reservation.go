@@ -1,9 +1,9 @@
 // Package reservation says how parts of hosts are written as records, for the client and the node alike.
 //
 // A host names a home by a label, and reports a capacity for each thing that can be reserved. A reservation is a record of
-// that home whose key has the amounts, and it counts while its lease lasts. Its maker creates it and then lists the
-// host's reservations, and keeps it only if all fit. Of any that are kept at once, the last to be created was checked against
-// all the others, so together they fit.
+// that home whose key has the amounts, and it counts while it has an owner or a pool. The cell creates it only if it fits beside
+// the host's other reservations. Before format 8 its maker creates it, lists the others, and keeps it only if all fit.
+// Of any that are kept at once, the last to be created was checked against all the others, so together they fit.
 package reservation
 
 import (
@@ -37,7 +37,20 @@ func (a Amounts) Add(more Amounts) {
 	}
 }
 
-var escaper = strings.NewReplacer("%", "%25", "/", "%2F")
+// Lacking names one of these amounts whose total, with the others, is over its capacity. It is empty if all fit.
+func (a Amounts) Lacking(others Amounts, capacities map[string]float64) string {
+	for _, name := range slices.Sorted(maps.Keys(a)) {
+		if total := a[name] + others[name]; total > MaxAmount || float64(total) > capacities[name] {
+			return name
+		}
+	}
+	return ""
+}
+
+var (
+	escaper   = strings.NewReplacer("%", "%25", "/", "%2F")
+	unescaper = strings.NewReplacer("%25", "%", "%2F", "/")
+)
 
 // HomePrefix begins the keys of all a home's reservations.
 func HomePrefix(home string) string { return home + "/reserved/" }
@@ -81,6 +94,20 @@ func Parse(key string) (prefix string, amounts Amounts) {
 		amounts[name] = int64(amount)
 	}
 	return prefix, amounts
+}
+
+// Of returns the host and the amounts of a reservation's key. For any other key they are empty and nil.
+func Of(key string) (host string, amounts Amounts) {
+	_, name, _ := strings.Cut(key, "/")
+	name, reserved := strings.CutPrefix(name, "reserved/")
+	if !reserved {
+		return "", nil
+	}
+	if _, amounts = Parse(key); amounts == nil {
+		return "", nil
+	}
+	host, _, _ = strings.Cut(name, "/")
+	return unescaper.Replace(host), amounts
 }
 
 // Held reports whether a record counts. One that was handed to a pool may have an owner again.

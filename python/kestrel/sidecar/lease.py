@@ -47,6 +47,10 @@ class Lease:
         self.bundle: str = grant["bundle"]
         # Whether the record was inherited or handed over, rather than acquired.
         self.pushed: bool = grant["pushed"]
+        # If the record is a reservation, its host's ID and its amounts.
+        self.reserved: tuple[str, dict[str, int]] | None = None
+        if reserved := grant.get("reserved"):
+            self.reserved = reserved["host"], reserved["amounts"]
         self.recalled = False
         self._session = session
         self._beliefs = session._beliefs

@@ -128,9 +128,9 @@ class Session:
     def reserve(
         self, host: Host, amounts: Mapping[str, int], value: bytes = b"", *, timeout: float | None = None
     ) -> Lease:
-        """Take amounts of a host that a search has found, for as long as the lease, or raise Held.
+        """Take amounts of a host that a search has found, or raise Held. No error leaves anything reserved.
 
-        After any error nothing stays reserved. The session must have no pool.
+        It ends with its lease, unless the session has a pool: it then passes to an heir, and stays booked.
         """
         chosen = {"id": host.id, "attrs": host.attrs, "labels": host.labels}
         request = {"call": "reserve", "host": chosen, "amounts": dict(amounts), "value": checked(value)}
@@ -147,7 +147,7 @@ class Session:
         near: str = "",
         timeout: float | None = None,
     ) -> tuple[Host, Lease]:
-        """Reserve amounts of a host that matches, for as long as the lease. The session must have no pool."""
+        """Find a host that matches and has room, and reserve amounts of it."""
         chosen: list[Host] = []
 
         def granted(result: Message) -> Lease:

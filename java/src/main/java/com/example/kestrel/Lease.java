@@ -3,6 +3,8 @@ package com.example.kestrel;
 import com.example.kestrel.KestrelException.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +15,12 @@ import java.util.concurrent.TimeUnit;
 public final class Lease {
     record Name(String key, long fence) {}
 
-    record Grant(String key, long fence, byte[] value, long version, String bundle, boolean pushed, boolean doubt) {}
+    /** What a reservation has booked: amounts of the host with this ID. */
+    public record Reserved(String host, Map<String, Long> amounts) {}
+
+    record Grant(
+            String key, long fence, byte[] value, long version, String bundle, boolean pushed, boolean doubt,
+            Reserved reserved) {}
 
     private record Saved(byte[] value, long version) {}
 
@@ -25,6 +32,7 @@ public final class Lease {
     private final Session session;
     private final String bundle;
     private final boolean pushed;
+    private final Reserved reserved;
     private final Set<CompletableFuture<Long>> writes = ConcurrentHashMap.newKeySet();
     private volatile Saved saved;
 
@@ -33,6 +41,7 @@ public final class Lease {
         name = new Name(grant.key, grant.fence);
         bundle = grant.bundle;
         pushed = grant.pushed;
+        reserved = grant.reserved;
         saved = new Saved(value, grant.version);
         lot = bundle.isEmpty() ? this : List.of(grant.key.substring(0, grant.key.indexOf('/')), bundle);
         state.unconfirmed = grant.doubt;
@@ -56,6 +65,11 @@ public final class Lease {
     /** Says whether the record was inherited or handed over, rather than acquired. */
     public boolean pushed() {
         return pushed;
+    }
+
+    /** Returns what the record has booked, if it is a reservation. */
+    public Optional<Reserved> reserved() {
+        return Optional.ofNullable(reserved);
     }
 
     /** Returns the value as it was granted, or as the lease's last acknowledged write left it. */

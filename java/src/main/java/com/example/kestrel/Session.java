@@ -107,14 +107,14 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Takes amounts of a host that a search has found, for as long as the lease, or fails with {@code HELD}. After
-     * any error nothing stays reserved. The session must have no pool.
+     * Takes amounts of a host that a search has found, or fails with {@code HELD}. After any error nothing stays
+     * reserved. It ends with its lease, unless the session has a pool: it then passes to an heir, and stays booked.
      */
     public Lease reserve(Answer.Host host, Map<String, Long> amounts, byte[] value) {
         return ask(new Request("reserve").with("host", host).with("amounts", amounts).with("value", value)).get(0);
     }
 
-    /** Reserves amounts of a host that matches, and saves a value with them. The session must have no pool. */
+    /** Reserves amounts of a host that matches, and saves a value with them. */
     public Reservation place(Query query, Map<String, Long> amounts, byte[] value) {
         Request request = new Request("place").with("query", query.terms).with("amounts", amounts).with("value", value);
         return awaitGrant(request, result -> new Reservation(
@@ -287,7 +287,7 @@ public final class Session implements AutoCloseable {
      * 200 classes in a standby's first failover, which takes 50 ms of an idle core.
      */
     private void warmUp() {
-        var grant = new Lease.Grant("home/sample", 1, new byte[1], 1, "", true, false);
+        var grant = new Lease.Grant("home/sample", 1, new byte[1], 1, "", true, false, null);
         List<Lease> sample = leasesOf(Json.GSON.toJsonTree(List.of(grant)));
         var unused = new Beliefs(new Controller("sample"), lease -> { });
         unused.setDeadline(Long.MAX_VALUE);

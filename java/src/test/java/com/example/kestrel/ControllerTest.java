@@ -276,7 +276,12 @@ final class ControllerTest {
         assertFails(Reason.HELD, () -> session.reserve(host, Map.of("mugs", 2L), VALUE));
         assertFails(Reason.INVALID, () -> session.reserve(host, Map.of("jugs", 1L), VALUE));
         lease.delete();
-        assertTrue(session.reserve(host, Map.of("mugs", 3L), VALUE).held());
+        try (Session pooled = open(controller("b"))) {
+            Lease all = pooled.reserve(host, Map.of("mugs", 3L), VALUE);
+            assertTrue(all.held());
+            assertEquals(new Lease.Reserved("java-pot", Map.of("mugs", 3L)), all.reserved().orElseThrow());
+        }
+        assertFails(Reason.HELD, () -> session.reserve(host, Map.of("mugs", 1L), VALUE));
     }
 
     @Test
