@@ -44,3 +44,7 @@ It did not read the transport, canvassers, lists across homes or virtual time, a
 
 - `TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns` names the size of its cells, since its limits are those of a region with 30. The old default had given it ten.
 - `TestAnUpgradedFleetGetsTheLayoutOfANewOne` expects four cells for 20 sites, where it expected two.
+
+## Pools and routing
+
+- Python's `test_reserve` expected a session with a pool to be refused. It now expects that reservation to be made, and to stay booked after its session has closed. Java's `scanAndReserve` makes its last reservation in a pool, and checks the same.
