@@ -24,7 +24,9 @@
 //
 // After a failed acquire the caller is not the owner and will not become it: the library cancels
 // the request, however late that arrives. If it had been granted, the record gets back its pool,
-// label and failback, but until then a read or a watch can see the grant. If a Request gives up
+// label and failback, but until then a read or a watch can see the grant. A free record that an
+// heir has written meanwhile stays in that heir's pool, and so does any if the caller's process ends
+// before its cancel is through. If a Request gives up
 // after its recall, the owner is granted the record again, whoever else waits. An owner with
 // neither Work nor Notify would not hear of that, so its record passes to the pool instead, as does
 // one that the owner itself releases after the recall.

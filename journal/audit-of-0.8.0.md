@@ -30,7 +30,7 @@ They are those of [promises.md](../docs/promises.md), the client's and the sidec
 
 ## The runs
 
-The new checkers are in `experiments/audit080`. Each takes `bin/kestrel` as its argument, or the program of 0.7.0 where a row says so. They always use today's libraries.
+The new checkers are in `experiments/audit080`, but for `late-cancels`, whose scenes are now `cases/cancels`. Each takes `bin/kestrel` as its argument, or the program of 0.7.0 where a row says so. They always use today's libraries.
 
 ### `failed-acquires`
 

@@ -43,7 +43,7 @@ To accept one strikes those things from all earlier grants. An owner of no pool 
 - **Holders.** Whoever holds a record only through a rejected grant's pool or origin is recalled. An owner knows its record's label, so that and the lot go back as the record leaves.
 - **Libraries.** A session does not accept a grant that it may owe to a failed acquire. A reopened one is given the receipts that are still to be cancelled, and gives back unasked grants of those records, and of any bundle in their homes.
   After the cancel it reads the record's fence, and shuns all up to that, since a recalled grant may still be on its way. Python and Java get this from the sidecar, and neither they nor the API changed.
-- **Memory.** An acquire of a free record is one bit, as before. An heir of the record's own pool overwrites nothing, and keeps nothing. A list holds eight grants, and the oldest then counts as accepted.
+- **Memory.** An acquire of a free record is one bit, as before. An heir of the record's own pool overwrites nothing, and keeps nothing. A list holds eight grants, and the oldest then [hands what it overwrote to the others](bugs/written-before-its-cancel.md).
 - **Formats.** The first entry of format 8 turns the three old forms into lists, as does a home's arrival. The old code cannot go while logs of 0.7.0 are read: it is in `cancel070.go` and `pushed070.go`,
   and `TestEntriesOf070KeepTheirMeaning` replays 16,000 random entries that the code of 0.7.0 has answered.
 

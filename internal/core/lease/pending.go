@@ -8,7 +8,7 @@ import (
 
 // This file keeps a record's list of provisional grants. provisional.go has the rule that uses it.
 
-// mostPending bounds the list. The oldest grant counts as accepted when it is full.
+// mostPending bounds the list. When it is full, the oldest grant hands what it overwrote to the later ones, as if it were rejected.
 const mostPending = 8
 
 // parts is a set of the things that a grant may overwrite.
@@ -97,7 +97,10 @@ func (r *record) copyPending() *wire.Pending {
 // setPending leaves out the grants that have nothing left to put back. The usual list, an acquire of a free record, takes one bit.
 func (s *State) setPending(r *record, p *wire.Pending) {
 	p.Grants = slices.DeleteFunc(p.Grants, func(g *wire.Provisional) bool { return partsOf(g) == 0 })
-	p.Grants = p.Grants[max(len(p.Grants)-mostPending, 0):]
+	for len(p.Grants) > mostPending {
+		unwind(p.Grants, 0, allParts)
+		p.Grants = p.Grants[1:]
+	}
 	r.provisional = p.Rejoins == nil && len(p.Grants) == 1 && r.wasFree(p.Grants[0])
 	if r.provisional || p.Rejoins == nil && len(p.Grants) == 0 {
 		p = nil

@@ -15,6 +15,7 @@ import (
 //   - A cancel rejects it, and so does a decline, or the end of a lease of which the controller never heard. See rejection.go.
 //   - If an acquire's lease just ends, the cell cannot know whether its caller had it. The record fails over as if so,
 //     and the grant stays provisional beneath any later ones, for a cancel that may yet come.
+//     If it took the record from another pool, an heir's writes do not accept it either.
 //
 // Say that a record of the pool "radios" is granted to a of "tools", who expires, and then to b of "probes". It keeps
 // (a: radios), (b: tools). The cancel of a leaves (b: radios). If b then writes the record is in "probes", and if it cancels in "radios".
@@ -129,16 +130,22 @@ func (s *State) accept(r *record) {
 		r.provisional = false
 		return
 	}
-	final := allParts
-	if !vouches {
-		final &^= poolPart
+	stranger := r.takenByStranger()
+	final := func(g *wire.Provisional) parts {
+		switch {
+		case stranger && !g.Current:
+			return 0
+		case !vouches:
+			return allParts &^ poolPart
+		}
+		return allParts
 	}
-	open := func(g *wire.Provisional) bool { return g.Current || partsOf(g)&final != 0 }
+	open := func(g *wire.Provisional) bool { return g.Current || partsOf(g)&final(g) != 0 }
 	if r.pending != nil && r.pending.Rejoins == nil && !slices.ContainsFunc(r.pending.Grants, open) {
 		return
 	}
 	s.hear(r)
-	shared := func(g *wire.Provisional) bool { return g.FirstFence != 0 && partsOf(g)&final&sharedParts != 0 }
+	shared := func(g *wire.Provisional) bool { return g.FirstFence != 0 && partsOf(g)&final(g)&sharedParts != 0 }
 	if slices.ContainsFunc(r.pending.GetGrants(), shared) || r.rejoins() && !r.recalled {
 		for _, mate := range s.leavingLot(r) {
 			if mate != r && mate.pending != nil {
@@ -151,12 +158,26 @@ func (s *State) accept(r *record) {
 			acceptParts(p.Grants, len(p.Grants)-1, allParts)
 		}
 		for _, g := range p.Grants {
-			dropParts(g, final)
+			dropParts(g, final(g))
 		}
 		if !r.recalled {
 			p.Rejoins = nil
 		}
 	})
+}
+
+// takenByStranger reports whether a record's owner has it only because another's acquire, which may yet be cancelled, took it
+// from another pool. That owner cannot speak for the caller. A record that was in no pool has none to go back to,
+// and must go on failing over once it has been written.
+func (r *record) takenByStranger() bool {
+	grants := r.pending.GetGrants()
+	if len(grants) == 0 || r.owner.acquire != 0 || r.pool != r.owner.Controller.Pool {
+		return false
+	}
+	callers := func(g *wire.Provisional) bool { return g.Caller != "" && g.Caller == r.owner.origin }
+	moved := func(g *wire.Provisional) bool { return g.Acquire != 0 && g.GetPool() != "" && g.GetPool() != r.pool }
+	free := func(g *wire.Provisional) bool { return g.Pool != nil && *g.Pool == "" }
+	return slices.ContainsFunc(grants, moved) && !slices.ContainsFunc(grants, callers) && !slices.ContainsFunc(grants, free)
 }
 
 // repool is for a write that a cancel has overtaken. That took an heir's record out of every pool, as one that nobody had used.
@@ -171,7 +192,7 @@ func (s *State) repool(r *record) {
 }
 
 // acceptWith changes a record's list as a mate with another list is accepted.
-func acceptWith(r *record, p, mates *wire.Pending, final parts) {
+func acceptWith(r *record, p, mates *wire.Pending, final func(*wire.Provisional) parts) {
 	for _, g := range mates.GetGrants() {
 		i := ofStep(p, g)
 		switch {
@@ -179,7 +200,7 @@ func acceptWith(r *record, p, mates *wire.Pending, final parts) {
 		case p.Grants[i].Acquire == 0, p.Grants[i].Acquire == g.Acquire && g.Current:
 			acceptParts(p.Grants, i, allParts)
 		default:
-			acceptParts(p.Grants, i, sharedParts&final)
+			acceptParts(p.Grants, i, sharedParts&final(g))
 		}
 	}
 	if mates.GetRejoins() != nil && !r.recalled && !r.gathering {

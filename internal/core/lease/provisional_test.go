@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -68,13 +69,31 @@ func (c *testCell) skipIfHanded(t *rapid.T) {
 	}
 }
 
+func standByForTools(session uint64) *wire.Operation {
+	attach := standBy(session, 10)
+	attach.GetAttach().Controller.Pool = "tools"
+	return attach
+}
+
+// heirWrites has a standby of "tools", which acquires nothing, inherit and write the records that have come there from another pool.
+func (c *testCell) heirWrites(first map[string]standing) {
+	const heir = 15
+	c.ok(standByForTools(heir))
+	c.command(&wire.Command{Deal: deal(heir)})
+	for _, key := range slices.Sorted(maps.Keys(first)) {
+		if r := c.records.find(key); r.held() && r.owner.id == heir && r.pool == "tools" && first[key].pool != "" {
+			c.ok(write(&wire.Mutation{Key: key, Fence: uint64(r.fence)}))
+		}
+	}
+}
+
 type bystanderStep struct {
 	name, key string
 	session   uint64
 }
 
 func bystanderSteps(keys []string) *rapid.Generator[bystanderStep] {
-	names := []string{"acquire", "label", "request", "cancel", "expire", "deal", "stand by", "hear", "give back", "restart", "move"}
+	names := []string{"acquire", "label", "request", "cancel", "expire", "deal", "stand by", "hear", "give back", "restart", "move", "heir writes"}
 	return rapid.Custom(func(t *rapid.T) bystanderStep {
 		return bystanderStep{rapid.SampledFrom(names).Draw(t, "step"), rapid.SampledFrom(keys).Draw(t, "key"), rapid.Uint64Range(10, 14).Draw(t, "session")}
 	})
@@ -123,6 +142,9 @@ func TestAcquiresThatAreAllCancelledLeaveNoTrace(t *testing.T) {
 			case step == "give back" && r.held():
 				t.Log(step, key)
 				c.letGo(key)
+			case step == "heir writes":
+				t.Log(step)
+				c.heirWrites(want)
 			case step == "restart":
 				c.restart()
 			case step == "move":
@@ -232,6 +254,37 @@ func TestALateCancelFindsItsPoolBeneathLaterGrants(t *testing.T) {
 			require.Equal(t, test.want, c.read("h/1").Pool)
 		})
 	}
+}
+
+func TestAnHeirsWriteDoesNotAcceptAFailedAcquire(t *testing.T) {
+	c, failed := newCell(t), inPool("tools", acquire(2, "h/1"))
+	c.ok(createBundle(1, "", "h/1"))
+	c.expires(1)
+	c.all(failed, standByForTools(4))
+	c.command(&wire.Command{Expire: c.expiry(2), Deal: deal(4)})
+	c.ok(write(&wire.Mutation{Key: "h/1", Fence: c.read("h/1").Fence, Value: []byte("saved")}))
+	c.restart()
+	c.ok(cancel(2, "h/1", failed.Id))
+	require.True(t, c.records.find("h/1").recalled)
+	c.letGo("h/1")
+	require.Equal(t, []string{"", "pool", "saved"}, []string{c.read("h/1").Owner, c.read("h/1").Pool, string(c.read("h/1").Value)})
+}
+
+func TestMoreLateCancelsThanAListHoldsLeaveNoTrace(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, keys := orphansOfTwoPools(t)
+		want, key := c.standings(), rapid.SampledFrom(keys).Draw(t, "key")
+		var failed []*wire.Operation
+		for session := range uint64(rapid.IntRange(mostPending+1, 2*mostPending).Draw(t, "callers")) {
+			failed = append(failed, inPool("tools", acquire(10+session, key)))
+			c.ok(failed[session])
+			c.expires(10 + session)
+		}
+		for _, asks := range rapid.Permutation(failed).Draw(t, "order") {
+			c.ok(cancel(asks.Session, key, asks.Id))
+		}
+		require.Equal(t, want, c.standings())
+	})
 }
 
 // The caller's next session has another token, and only its pool or its name to tell by.

@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""Three scenes in which the cancel of a failed acquire is late. A record of the pool "radios" waits for an heir.
+"""Importing this plays one of three scenes in which the cancel of a failed acquire is late. A record of the pool "radios" waits for an heir.
 
 stack: CALLERS (9) controllers of "tools" acquire it in turn, and each is cut off before its answer and expires. Then all return.
 close: one does so, and closes its session while it is cut off. When the cut has healed, its process opens another with the same name and failback.
@@ -9,7 +8,7 @@ OTHERS=0 (more acquires that fail in the cut). Control: the cut heals at once.""
 import glob, itertools, json, os, subprocess as sp, sys, threading
 from typing import Any
 
-sys.path.insert(0, "cases/lib")
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.realpath(__file__)), "..", "..", "lib"))
 import harness, launcher, routed
 from harness import BIN, CONTROL, DIR, build, need, say, sleep, spawn, until
 
@@ -18,7 +17,7 @@ SCENE, KEY, ids = os.environ.get("SCENE", "stack"), "r0-s0/radio", itertools.cou
 CALLERS = int(os.environ.get("CALLERS", 9)) if SCENE == "stack" else 1
 CALLER, CLASSES = os.environ.get("CALLER", "go"), f"{DIR}/classes:/usr/share/java/gson.jar"
 if CALLER == "java":
-    sp.run(["javac", "-cp", CLASSES, "-d", f"{DIR}/classes", *glob.glob("java/src/main/java/com/example/kestrel/*.java"), f"{HERE}/Actor.java"], check=True)
+    sp.run(["javac", "-cp", CLASSES, "-d", f"{DIR}/classes", *glob.glob(f"{harness.CHECKOUT}/java/src/main/java/com/example/kestrel/*.java"), f"{HERE}/Actor.java"], check=True)
 f = routed.Fleet(launcher.site_names([1, 1, 1]), lambda a, b: 200)
 f.route_evenly(100)
 for r, site in enumerate(f.sites):
@@ -34,7 +33,7 @@ class Actor:
         if machine.startswith("c") and CALLER != "go":
             need(spawn([*f.inside[machine], BIN, "sidecar", "--socket", socket, "--addr", f.addr("r1-s0")], stdout=sp.PIPE).stdout.readline(), "no sidecar")
             argv = [sys.executable, f"{HERE}/actor.py", socket] if CALLER == "py" else ["java", "-cp", CLASSES, "Actor", socket]
-        self.process = spawn([*f.inside[machine], *argv], stdin=sp.PIPE, stdout=sp.PIPE, text=True, env=os.environ | {"PYTHONPATH": "python"})
+        self.process = spawn([*f.inside[machine], *argv], stdin=sp.PIPE, stdout=sp.PIPE, text=True, env=os.environ | {"PYTHONPATH": f"{harness.CHECKOUT}/python"})
         self.lines: list[dict[str, Any]] = []
         self.terms = terms
         threading.Thread(target=lambda: [self.lines.append(json.loads(line)) for line in self.process.stdout], daemon=True).start()
