@@ -80,6 +80,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "the `fraction` of packets lost between regions, such as 0.01")
 	flags.DurationVar(&o.Jitter, "jitter", o.Jitter, "the most that is added at random to a round trip")
 	flags.DurationVar(&o.SiteRoundTrip, "site-round-trip", o.SiteRoundTrip, "the round trip between two sites of a region, where --loss and --jitter then apply too")
+	flags.BoolVar(&o.NoOffloads, "no-offloads", o.NoOffloads, "carry each TCP segment by itself, so that acknowledgements count as on a tunnel")
 	flags.Var(&o.SiteBandwidth, "site-bandwidth", "the most that each node sends to all others, such as 400Mbit (default: no limit)")
 	flags.Float64Var(&o.SiteLimits.CPU, "site-cpu", o.SiteLimits.CPU, "the `share` of a core that each node may use, such as 0.15; 0 is no limit")
 	flags.Var((*byteCount)(&o.SiteLimits.MemoryBytes), "site-memory", "the memory that each node may use, such as 256MB (default: no limit)")

@@ -37,6 +37,8 @@ type Options struct {
 	Jitter time.Duration
 	// SiteRoundTrip, unless zero, parts the sites of a region, and makes loss and jitter apply between them too.
 	SiteRoundTrip time.Duration
+	// NoOffloads has each TCP segment cross the test network by itself.
+	NoOffloads bool
 	// SiteBandwidth, unless zero, limits what each node sends to all the others.
 	SiteBandwidth testnet.Bandwidth
 	// SiteLimits hold each node, with any process of its own.

@@ -155,6 +155,9 @@ func (r *Result) Rows() (rows []Row) {
 		add(u.IdleNodes > 0, "A node with no replica", "%.0f MB at most, %.1f%% of a core", u.IdleResidentMB, u.IdleCPUPercent)
 		add(u.RenewalsPerSecond > 0, "Renewal messages", "%.0f a second, %.0f kB/s", u.RenewalsPerSecond, u.RenewalBytesPerSecond/1000)
 		add(u.DatagramsPerSecond > 0, "Datagrams between regions", "%.0f a second, %.0f kB/s", u.DatagramsPerSecond, u.DatagramBytesPerSecond/1000)
+		add(u.PacketsPerSecond > 0, "All packets", "%.0f a second, %.0f kB/s; %.0f only acknowledge, %.0f are part-filled segments; the router used %.2f cores",
+			u.PacketsPerSecond, (u.StreamBytesPerSecond+u.DatagramBytesPerSecond)/1000, u.AcknowledgementsPerSecond, u.PartFilledPerSecond, u.RouterCPUSeconds/u.Seconds)
+		add(u.NodeWakeUpsPerSecond > 0, "Wake-ups", "%.0f a second in nodes, %.0f in the load", u.NodeWakeUpsPerSecond, u.LoadWakeUpsPerSecond)
 	}
 	rows = append(rows, r.Fleet.rows()...)
 	if n := r.Network; n != nil {

@@ -43,6 +43,14 @@ type Usage struct {
 	DatagramsPerSecond     float64 `json:"datagrams_per_s"`
 	DatagramBytesPerSecond float64 `json:"datagram_bytes_per_s"`
 	StreamBytesPerSecond   float64 `json:"stream_bytes_per_s"`
+	// Packets are all that crossed the test network. Those that are not datagrams, acknowledgements or part-filled are full segments.
+	PacketsPerSecond          float64 `json:"packets_per_s"`
+	AcknowledgementsPerSecond float64 `json:"acknowledgements_per_s"`
+	PartFilledPerSecond       float64 `json:"part_filled_per_s"`
+	RouterCPUSeconds          float64 `json:"router_cpu_s"`
+	// A wake-up is each time that a thread was given a core.
+	NodeWakeUpsPerSecond float64 `json:"node_wake_ups_per_s"`
+	LoadWakeUpsPerSecond float64 `json:"load_wake_ups_per_s"`
 
 	Roles map[string]RoleUsage `json:"roles"`
 }
@@ -72,6 +80,8 @@ type sample struct {
 	nodes       map[string]nodeUsage
 	loadSeconds float64
 	network     testnet.Stats
+
+	nodeWakeUps, loadWakeUps float64
 }
 
 func (d *Drill) sample(since sample) (s sample, err error) {
@@ -87,6 +97,11 @@ func (d *Drill) sample(since sample) (s sample, err error) {
 		pids = append(pids, searcher.process.PID())
 	}
 	s.loadSeconds = meter.ProcessorTime(pids) - since.loadSeconds
+	s.loadWakeUps = meter.WakeUps(pids...) - since.loadWakeUps
+	s.nodeWakeUps = -since.nodeWakeUps
+	for _, node := range d.cluster.Sites {
+		s.nodeWakeUps += meter.WakeUps(node.PID())
+	}
 	var nodesErr error
 	s.nodes, nodesErr = readNodes(d.cluster.Sites, since.nodes)
 	return s, errors.Join(err, nodesErr)
@@ -110,6 +125,12 @@ func (d *Drill) measureUsage(wait func()) {
 		DatagramBytesPerSecond: float64(after.network.UDP.Bytes-before.network.UDP.Bytes) / seconds,
 		StreamBytesPerSecond:   float64(after.network.TCP.Bytes-before.network.TCP.Bytes) / seconds,
 	}
+	rate := func(count uint64) float64 { return math.Round(float64(count) / seconds) }
+	u.PacketsPerSecond = rate(after.network.TCP.Packets + after.network.UDP.Packets - before.network.TCP.Packets - before.network.UDP.Packets)
+	u.AcknowledgementsPerSecond = rate(after.network.Acknowledgements - before.network.Acknowledgements)
+	u.PartFilledPerSecond = rate(after.network.PartFilled - before.network.PartFilled)
+	u.RouterCPUSeconds = (after.network.RouterCPU - before.network.RouterCPU).Seconds()
+	u.NodeWakeUpsPerSecond, u.LoadWakeUpsPerSecond = math.Round(after.nodeWakeUps/seconds), math.Round(after.loadWakeUps/seconds)
 	messages, err := countMessages(d.ctx, d.cluster)
 	d.expect(err)
 	addMessages(after.nodes, messagesBefore, messages)

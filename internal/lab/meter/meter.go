@@ -166,14 +166,22 @@ func ProcessorTime(pids []int) (seconds float64) {
 
 // queued adds up how long the threads of some processes have waited for a core.
 func queued(pids []int) (seconds float64) {
+	return float64(scheduled(pids).WaitingNanoseconds) / 1e9
+}
+
+// WakeUps adds up how often the threads of some processes have been given a core.
+func WakeUps(pids ...int) float64 { return float64(scheduled(pids).RunTimeslices) }
+
+func scheduled(pids []int) (sum procfs.ProcSchedstat) {
 	for _, pid := range pids {
 		threads, _ := procfs.AllThreads(pid)
 		for _, thread := range threads {
 			stat, _ := thread.Schedstat()
-			seconds += float64(stat.WaitingNanoseconds) / 1e9
+			sum.WaitingNanoseconds += stat.WaitingNanoseconds
+			sum.RunTimeslices += stat.RunTimeslices
 		}
 	}
-	return seconds
+	return sum
 }
 
 func diskStalled(proc procfs.FS) (seconds float64) {

@@ -136,6 +136,7 @@ func (modelParts) divert(_, _ netip.Prefix) error        { return nil }
 func (modelParts) exempt(_, _ netip.Prefix) error        { return nil }
 func (modelParts) separate(netip.Prefix) error           { return nil }
 func (modelParts) clearRules() error                     { return nil }
+func (modelParts) disableOffloads() error                { return nil }
 func (modelParts) dropped() (uint64, error)              { return 0, nil }
 func (modelParts) congested() (uint64, error)            { return 0, nil }
 func (modelParts) close()                                {}

@@ -200,6 +200,10 @@ func (s *namespace) clearRules() (err error) {
 	return err
 }
 
+func (s *namespace) disableOffloads() error {
+	return unix.IoctlSetInt(int(s.queues[0].Fd()), unix.TUNSETOFFLOAD, unix.TUN_F_CSUM)
+}
+
 // dropped counts the packets that found the device's queue full.
 func (s *namespace) dropped() (uint64, error) {
 	device, err := s.netlink.LinkByName(deviceName)

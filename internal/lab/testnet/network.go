@@ -31,6 +31,7 @@ type regionPart interface {
 	exempt(from, to netip.Prefix) error
 	separate(sites netip.Prefix) error
 	clearRules() error
+	disableOffloads() error
 	limit(region int, site netip.Addr, bandwidth Bandwidth) error
 	dropped() (uint64, error)
 	congested() (uint64, error)
@@ -109,6 +110,15 @@ func (n *Network) Close() {
 	for _, region := range n.regions {
 		region.close()
 	}
+}
+
+// DisableOffloads has the router carry each TCP segment by itself, as a tunnel or a plain network card does. Otherwise
+// a run of segments arrives at once, and is acknowledged once.
+func (n *Network) DisableOffloads() (err error) {
+	for _, region := range n.regions {
+		err = errors.Join(err, region.disableOffloads())
+	}
+	return err
 }
 
 // Do runs f inside a region. Sockets that f opens stay there for life; goroutines that it starts

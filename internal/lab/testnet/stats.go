@@ -16,6 +16,9 @@ type Stats struct {
 	// TCP and UDP count delivered packets.
 	TCP Traffic `json:"tcp"`
 	UDP Traffic `json:"udp"`
+	// Acknowledgements are the TCP packets that carry no data, and PartFilled those that carry less than they could.
+	Acknowledgements uint64 `json:"acknowledgements"`
+	PartFilled       uint64 `json:"part_filled"`
 	// Lost counts packets dropped by SetLoss and ImpairSite, and Cut those dropped by a partition.
 	Lost uint64 `json:"lost"`
 	Cut  uint64 `json:"cut"`
@@ -44,6 +47,8 @@ func (t *Traffic) add(other Traffic) {
 func (s *Stats) add(other Stats) {
 	s.TCP.add(other.TCP)
 	s.UDP.add(other.UDP)
+	s.Acknowledgements += other.Acknowledgements
+	s.PartFilled += other.PartFilled
 	s.Lost += other.Lost
 	s.Cut += other.Cut
 	s.Overflow += other.Overflow

@@ -21,6 +21,7 @@ func (*namespace) divert(_, _ netip.Prefix) error          { return ErrUnavailab
 func (*namespace) exempt(_, _ netip.Prefix) error          { return ErrUnavailable }
 func (*namespace) separate(netip.Prefix) error             { return ErrUnavailable }
 func (*namespace) clearRules() error                       { return ErrUnavailable }
+func (*namespace) disableOffloads() error                  { return ErrUnavailable }
 func (*namespace) dropped() (uint64, error)                { return 0, ErrUnavailable }
 func (*namespace) limit(int, netip.Addr, Bandwidth) error  { return ErrUnavailable }
 func (*namespace) congested() (uint64, error)              { return 0, ErrUnavailable }

@@ -207,6 +207,12 @@ func (w *worker) deliver(packet frame, to endpoint, due int64) {
 	}
 	if packet.isTCP() {
 		w.stats.TCP.add(size)
+		switch {
+		case len(packet.ip()) == packet.tcpHeadersLength():
+			w.stats.Acknowledgements++
+		case size.Bytes < size.Packets*deviceMTU:
+			w.stats.PartFilled++
+		}
 	} else if packet.isUDP() {
 		w.stats.UDP.add(size)
 	}
