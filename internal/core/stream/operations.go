@@ -135,6 +135,7 @@ func (c *Caller) place(op *Operation) *groupState {
 	}
 	g := c.group(op.cell)
 	g.queue.push(op)
+	c.gather(g, op)
 	g.stream.expireBy(op.Deadline)
 	return g
 }
@@ -215,7 +216,7 @@ func (c *Caller) complete(op *Operation, result *wire.Result, err error) {
 	op.ended, op.result, op.err, op.Credit = true, result, err, leastCredit
 	if g := c.byID[op.cell]; g != nil {
 		op.Credit = max(op.Credit, 2*g.stream.window/max(g.queue.flowsWaiting, 1))
-		op.Beat = g.stream.beat
+		op.Beat = g.stream.sessionsBeat(c.now)
 	}
 	if list := &c.callbacks; list.last == nil {
 		list.first = op
