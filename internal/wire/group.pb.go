@@ -1119,6 +1119,8 @@ type Reply struct {
 	BeatInUs     uint64 `protobuf:"varint,80,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
 	Crowding     uint32 `protobuf:"varint,81,opt,name=crowding,proto3" json:"crowding,omitempty"`
 	MostCrowding uint32 `protobuf:"varint,82,opt,name=most_crowding,json=mostCrowding,proto3" json:"most_crowding,omitempty"`
+	// With those: the cell takes so many routine writes that a beat pays once the sender's machine is half busy.
+	Dense bool `protobuf:"varint,83,opt,name=dense,proto3" json:"dense,omitempty"`
 	// To a subscriber in the successor region: the voters that would take its first writes after the loss of the leader's.
 	Survivors []string `protobuf:"bytes,150,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// With a page: the cell is too large for the leader's connections, so every first write should be copied to them.
@@ -1325,6 +1327,13 @@ func (x *Reply) GetMostCrowding() uint32 {
 		return x.MostCrowding
 	}
 	return 0
+}
+
+func (x *Reply) GetDense() bool {
+	if x != nil {
+		return x.Dense
+	}
+	return false
 }
 
 func (x *Reply) GetSurvivors() []string {
@@ -4192,7 +4201,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\vfirst_bytes\x18\xe6\x01 \x01(\rR\n" +
 	"firstBytes\x12 \n" +
 	"\vheader_room\x18\xf4\x03 \x01(\fR\n" +
-	"headerRoom\"\xe2\x06\n" +
+	"headerRoom\"\xf8\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -4219,7 +4228,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"beat_in_us\x18P \x01(\x04R\bbeatInUs\x12\x1a\n" +
 	"\bcrowding\x18Q \x01(\rR\bcrowding\x12#\n" +
-	"\rmost_crowding\x18R \x01(\rR\fmostCrowding\x12\x1d\n" +
+	"\rmost_crowding\x18R \x01(\rR\fmostCrowding\x12\x14\n" +
+	"\x05dense\x18S \x01(\bR\x05dense\x12\x1d\n" +
 	"\tsurvivors\x18\x96\x01 \x03(\tR\tsurvivors\x12\x1a\n" +
 	"\bcopy_all\x18\x9f\x01 \x01(\bR\acopyAll\x12\"\n" +
 	"\ffirst_credit\x18\xe6\x01 \x01(\x04R\vfirstCredit\"V\n" +

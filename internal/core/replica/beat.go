@@ -24,12 +24,14 @@ func (r *Replica) mostCrowding() int {
 	return most
 }
 
+func (r *Replica) crowding() int { return r.CrowdingFor(r.streams.density.Dense()) }
+
 // beatPeriod is zero unless the replica leads on a crowded machine.
 func (r *Replica) beatPeriod() time.Duration {
-	if r.Crowding == 0 || r.role != raft.StateLeader {
+	if r.crowding() == 0 || r.role != raft.StateLeader {
 		return 0
 	}
-	return stream.BeatPeriod(min(r.Crowding, r.mostCrowding()))
+	return stream.BeatPeriod(min(r.crowding(), r.mostCrowding()))
 }
 
 // nextBeat is the first beat of some period that is not before a time. The phase is random, so cells take turns.
@@ -41,7 +43,8 @@ func (r *Replica) nextBeat(from, period time.Duration) time.Duration {
 func (r *Replica) describeBeat(reply *wire.Reply) {
 	arrival := r.now + beatLead
 	reply.BeatInUs = Microseconds(r.nextBeat(arrival, beat.Widest) - arrival)
-	reply.Crowding, reply.MostCrowding = uint32(r.Crowding), uint32(r.mostCrowding())
+	reply.Crowding, reply.MostCrowding = uint32(r.crowding()), uint32(r.mostCrowding())
+	reply.Dense = r.streams.density.Dense()
 }
 
 // awaitBeat has the first frame that comes just before a beat wait for the others. A cell whose frames

@@ -22,8 +22,9 @@ const (
 // streams is the replica's end of the nodes' streams.
 type streams struct {
 	stream.Intake
-	budget stream.Budget
-	firsts stream.FirstBudget
+	budget  stream.Budget
+	firsts  stream.FirstBudget
+	density stream.Density
 	// askers are told when the leader is no longer the one last named.
 	askers []asker
 	leader string
@@ -58,6 +59,9 @@ func (r *Replica) onFrame(c serving.Caller, frame *wire.Request) {
 		return
 	}
 	r.countWriter(cmp.Or(c.Origin, c.Site), frame.Command)
+	if frame.Patient {
+		r.streams.density.Count(frame.Command)
+	}
 	r.awaitBeat()
 	hungry, bytes, arrivedAt := frame.Hungry, len(frame.Command), r.now
 	firstBytes := min(int(frame.FirstBytes), bytes)
@@ -130,6 +134,7 @@ func compareAskers(a, b asker) int {
 
 func (r *Replica) tickStreams() {
 	r.streams.Tidy(r.now)
+	r.streams.density.Tick(r.now)
 	if !r.Bursting() {
 		r.streams.firsts.Rest()
 	}
