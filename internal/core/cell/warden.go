@@ -87,7 +87,8 @@ func (c *Cell) submit(command *wire.Command) {
 	_, orphansBefore := c.state.Backlog()
 	failovers := c.state.Failovers()
 	if held, sites := c.owners(command.Expire); held > 0 {
-		c.Logger.Info("sessions silent", "sessions", len(command.Expire), "leases", held, "at", sites[:min(len(sites), loggedSites)])
+		c.Logger.Info("sessions silent", "sessions", len(command.Expire), "leases", held, "at", sites[:min(len(sites), loggedSites)],
+			"why", c.register.Why(c.firstOwner(command.Expire)))
 	}
 	if command.Deal != nil {
 		c.deals++
@@ -123,6 +124,16 @@ func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) 
 		}
 	}
 	return held, sites
+}
+
+// firstOwner is the first of some sessions that holds leases.
+func (c *Cell) firstOwner(sessions []*wire.SessionRound) lease.SessionID {
+	for _, named := range sessions {
+		if session, _ := c.state.Session(lease.SessionID(named.Session)); session.Held > 0 {
+			return session.ID
+		}
+	}
+	return 0
 }
 
 // expiryNear reports whether an owner is missed by its sponsors, or says that its writes are blocked.

@@ -25,6 +25,9 @@ type lane struct {
 	sent, answered, run uint64
 	lossy               bool
 	used                bool
+	// One datagram at a time is timed: that with the number timed, which left at timedAt. late is what the last took beyond the usual.
+	timed                uint64
+	timedAt, usual, late time.Duration
 }
 
 func (l *lane) site() string { return l.candidates[l.at] }
@@ -35,6 +38,9 @@ func (l *lane) ask(now time.Duration, message *wire.SponsorMessage) {
 	l.lastAskedAt = now
 	l.share *= 1 - shareStep
 	l.sent++
+	if l.timed == 0 {
+		l.timed, l.timedAt = l.sent, now
+	}
 	message.Lane = l.id
 	message.Number = l.sent
 	l.width.pad(now, message)
@@ -52,6 +58,13 @@ func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.Spo
 			if answer.Number > l.answered+1 {
 				l.lostAt = now
 				h.askAllUntil = now + lossCounts
+			}
+			if answer.Number == l.timed {
+				l.late = l.noteRoundTrip(now)
+				h.noteLateLanes(now, l)
+			}
+			if answer.Number >= l.timed {
+				l.timed = 0
 			}
 			l.count(answer.Number)
 			l.width.take(now, answer)
@@ -97,6 +110,7 @@ func (h *Holder) replace(l *lane, with int) {
 	}
 	l.at = with
 	l.width = width{}
+	l.timed, l.usual, l.late = 0, 0, 0
 	l.askedAt = Never
 }
 

@@ -182,7 +182,7 @@ func (s *stage) play(words []string) {
 	case "leave":
 		s.holder.Leave(s.now)
 	case "waits":
-		s.holder.ExpectWaits(s.now, s.duration(words[1]))
+		s.holder.ExpectWaits(s.now, s.duration(words[1]), 0)
 	case "count":
 		s.tell("%d datagrams and %d touches", s.datagrams, s.touches)
 		s.datagrams, s.touches = 0, 0

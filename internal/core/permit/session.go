@@ -38,8 +38,10 @@ type session struct {
 	narrow bool
 	// stuck says that it is blocked by this node's narrow links.
 	stuck bool
-	// patience is the silence that its sponsors are asked to allow, until patientUntil.
+	// patience is the silence that it has earned, until patientUntil.
 	patience, patientUntil time.Duration
+	// pressed is what its node asked for as the newest renewal came.
+	pressed time.Duration
 	// links is in the order of the cells' IDs.
 	links    []*link
 	panels   []*panel
@@ -206,7 +208,7 @@ func (s *session) noteAnswers(now time.Duration) (late bool) {
 			continue
 		}
 		patience := patienceAfter(now-p.echoedAt, s.ttl)
-		if p.echoed > 0 && patience > 0 && !p.endsOutage(now) && patience >= s.patienceAt(now) {
+		if p.echoed > 0 && patience > 0 && !p.endsOutage(now) && patience >= s.earnedAt(now) {
 			s.patience = patience
 			s.patientUntil = now + permitTime
 		}
@@ -236,13 +238,6 @@ func (s *session) noteAnswers(now time.Duration) (late bool) {
 func (p *panel) endsOutage(now time.Duration) bool {
 	lostSome := func(b *backing) bool { return b.lane.run <= shortRun }
 	return now-p.echoedAt > mostPatience && slices.ContainsFunc(p.backings[:], lostSome)
-}
-
-func (s *session) patienceAt(now time.Duration) time.Duration {
-	if now >= s.patientUntil {
-		return 0
-	}
-	return s.patience
 }
 
 // deaf reports whether the session's renewals should keep no support alive, since no answer comes in time to be of use.

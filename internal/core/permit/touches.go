@@ -135,6 +135,9 @@ func (h *Holder) Touched(now time.Duration, id group.ID, number uint64, answer *
 	requests := c.pending[number]
 	delete(c.pending, number)
 	count := len(requests)
+	if count > 0 {
+		h.delays.noteTouch(now - requests[0].permit.sentAt)
+	}
 	answered := answer != nil && len(answer.Attachments) == count && len(answer.Newest) == count && len(answer.Barriers) == count
 	if answered {
 		c.askedAt = Never

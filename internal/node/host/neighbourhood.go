@@ -17,8 +17,8 @@ func (p *holder) compare(now time.Duration) {
 			p.ToNode(site.Name, &wire.RenewalMessage{Load: wire.RenewalMessage_ASKED})
 		}
 	}
-	if p.neighbours.Shared(now) && reading.Short() {
-		p.core.ExpectWaits(now, reading.Longest)
+	if reading.Pressed(p.core.Waited(now)) {
+		p.core.ExpectWaits(now, reading.Longest, reading.Expected())
 	}
 }
 

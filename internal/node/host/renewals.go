@@ -15,6 +15,7 @@ import (
 type Renewals struct {
 	holder  *holder
 	sponsor *sponsor
+	delays  delayLog
 }
 
 func newRenewals(h *Host) *Renewals {
@@ -84,9 +85,11 @@ func (r *Renewals) Leave() { r.holder.with(r.holder.core.Leave) }
 // UntilBeat is how long controllers should wait with their next renewals.
 func (r *Renewals) UntilBeat() time.Duration { return untilWallBeat(limits.RenewalPeriod) }
 
-// Trouble is for the node's log.
+// Trouble is for the node's log. One goroutine calls it, about once a second.
 func (r *Renewals) Trouble() (trouble permit.Trouble) {
-	r.holder.with(func(now time.Duration) { trouble = r.holder.core.Trouble(now) })
+	var delays permit.Delays
+	r.holder.with(func(now time.Duration) { trouble, delays = r.holder.core.Trouble(now), r.holder.core.TakeDelays() })
+	r.delays.log(r.holder.host.Logger, delays)
 	return trouble
 }
 

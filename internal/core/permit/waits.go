@@ -1,0 +1,127 @@
+package permit
+
+import "time"
+
+// A pressed node asks for patience before it is late, and not after: a stall holds up the very renewal that would ask.
+//
+// Its machine has little time to spare, so any new work stretches every wait on it. If something has waited for 0.2 s, in
+// the node, on its way from a controller or on the way to the sponsors and back, all its sessions ask for 1.6 s more than their TTL.
+// A node that is pressed and punctual asks for one period more. One that is not pressed asks only for what a session's own gaps have earned.
+
+// waits is what a node expects of the near future.
+type waits struct {
+	// These are the longest waits since some time, and in the span before.
+	longest, before, since time.Duration
+	// The node is pressed until some time, and expects waits of at least so long.
+	pressedUntil, expected time.Duration
+}
+
+const (
+	// usualWait is as much as the gathering of renewals and a calm network add.
+	usualWait = 2 * gather
+	// A wait is remembered for one to two spans.
+	waitSpan = permitTime / 2
+)
+
+func (w *waits) note(now, wait time.Duration) {
+	if now-w.since >= waitSpan {
+		w.before = w.recent(now)
+		w.longest, w.since = 0, now
+	}
+	if wait > usualWait {
+		w.longest = max(w.longest, wait)
+	}
+}
+
+func (w *waits) recent(now time.Duration) time.Duration {
+	switch age := now - w.since; {
+	case age < waitSpan:
+		return max(w.longest, w.before)
+	case age < 2*waitSpan:
+		return w.longest
+	}
+	return 0
+}
+
+// noteRenewal takes how much longer a renewal has been on its way from the controller than the one before it.
+func (w *waits) noteRenewal(last, next renewal) {
+	if !next.counted && !last.counted && last.sequence > 0 {
+		w.note(next.at, next.at-last.at-(next.shows-last.shows))
+	}
+}
+
+// ExpectWaits says that the node is pressed, that its work has waited for up to so long, and how long it soon may.
+func (h *Holder) ExpectWaits(now, longest, expected time.Duration) {
+	h.waits.note(now, longest)
+	h.waits.expected = expected
+	h.waits.pressedUntil = now + touchEvery
+}
+
+// Waited reports whether a renewal or its answer has lately been held up.
+func (h *Holder) Waited(now time.Duration) bool { return h.waits.recent(now) > 0 }
+
+// patienceAt is the silence that the session's sponsors are asked to allow, or zero for its TTL.
+func (s *session) patienceAt(now time.Duration) time.Duration { return max(s.pressed, s.earnedAt(now)) }
+
+// patienceFor is what the node asks for a session with some TTL, or zero if it is not pressed.
+func (w *waits) patienceFor(now, ttl time.Duration) time.Duration {
+	if now >= w.pressedUntil {
+		return 0
+	}
+	return min(ttl+max(period, crowdFactor*max(w.recent(now), w.expected)), mostPatience)
+}
+
+// earnedAt is the patience that the session's own gaps have earned.
+func (s *session) earnedAt(now time.Duration) time.Duration {
+	if now >= s.patientUntil {
+		return 0
+	}
+	return s.patience
+}
+
+// patienceAsked is the most that any node has lately asked of a sponsor for one session.
+type patienceAsked struct {
+	node       string
+	length, at time.Duration
+}
+
+// take returns the patience to give. A controller renews through a neighbour because its own machine is late, and the
+// neighbour knows nothing of that. So only the node that has asked for more can take that back, while it is heard.
+func (p *patienceAsked) take(now time.Duration, node string, asked time.Duration) time.Duration {
+	if node == p.node || asked >= p.length || now-p.at >= touchEvery {
+		*p = patienceAsked{node, asked, now}
+	}
+	return p.length
+}
+
+// noteRoundTrip takes the answer to the lane's timed datagram, and returns how much longer than usual it took. The usual
+// time follows a way that has become longer by a sixteenth with each answer.
+func (l *lane) noteRoundTrip(now time.Duration) (late time.Duration) {
+	took := now - l.timedAt
+	if l.usual == 0 || took < l.usual {
+		l.usual = took
+	}
+	late = took - l.usual
+	l.usual += late / 16
+	return late
+}
+
+// noteLateLanes counts a late answer as far as most of the node's sponsors have been late. One slow sponsor says nothing of the node.
+func (h *Holder) noteLateLanes(now time.Duration, l *lane) {
+	if l.late <= usualWait {
+		return
+	}
+	asLate, asked := 0, 0
+	for _, other := range h.lanes {
+		if now-other.lastAskedAt > touchGap {
+			continue
+		}
+		asked++
+		if other.late >= l.late || other.timed != 0 && now-other.timedAt-other.usual >= l.late {
+			asLate++
+		}
+	}
+	if 2*asLate > asked {
+		h.waits.note(now, l.late)
+	}
+}

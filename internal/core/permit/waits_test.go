@@ -1,0 +1,38 @@
+package permit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestANeighbourTakesBackNoPatienceThatTheOwnNodeHasAskedFor(t *testing.T) {
+	var asked patienceAsked
+	require.Equal(t, 4*time.Second, asked.take(0, "own", 4*time.Second))
+	require.Equal(t, 4*time.Second, asked.take(time.Second, "neighbour", 0))
+	require.Equal(t, 2*time.Second, asked.take(2*time.Second, "own", 2*time.Second))
+	require.Zero(t, asked.take(2*time.Second+touchEvery, "neighbour", 0), "the session has left the node that asked")
+}
+
+func TestASessionThatOpensAtAPressedNodeAsksForPatienceAtOnce(t *testing.T) {
+	const ttl = 1700 * time.Millisecond
+	h := NewHolder(nil, nil, rand.New(rand.NewPCG(1, 2)))
+	h.ExpectWaits(time.Second, 100*time.Millisecond, 0)
+	h.Open(time.Second, 7, ttl, "site")
+	h.Renew(time.Second, 7, 1, Blockage{})
+	require.Equal(t, 800*time.Millisecond, h.Grace(time.Second, 7))
+	h.Renew(time.Second+touchEvery, 7, 2, Blockage{})
+	require.Zero(t, h.Grace(time.Second+touchEvery, 7))
+}
+
+func TestARenewalThatWaitedOnItsWayFromTheControllerCounts(t *testing.T) {
+	var w waits
+	first := newRenewal(time.Second, 1, time.Hour)
+	w.noteRenewal(first, newRenewal(2*time.Second, 2, time.Hour+time.Second))
+	require.Zero(t, w.recent(2*time.Second), "it was only sent later")
+	w.noteRenewal(first, newRenewal(2*time.Second, 2, time.Hour+period))
+	require.Equal(t, time.Second-period, w.recent(2*time.Second))
+	require.Zero(t, w.recent(2*time.Second+2*waitSpan))
+}

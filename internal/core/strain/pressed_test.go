@@ -1,0 +1,20 @@
+package strain
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestItTakesAShortageOrTwoSignsToBePressed(t *testing.T) {
+	const wait = 40 * time.Millisecond
+	for _, one := range []Reading{{}, {Crowding: 1}, {Failover: true}, {Longest: wait}} {
+		require.False(t, one.Pressed(false), "%+v", one)
+	}
+	require.False(t, Reading{}.Pressed(true))
+	for _, two := range []Reading{{Full: true}, {Starved: true}, {Crowding: 1, Failover: true}, {Crowding: 1, Longest: wait}, {Failover: true, Longest: wait}} {
+		require.True(t, two.Pressed(false), "%+v", two)
+	}
+	require.True(t, Reading{Crowding: 1}.Pressed(true))
+}
