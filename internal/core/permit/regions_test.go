@@ -57,3 +57,39 @@ func TestAGapInItsOwnRegionHidesNoDarkOneFromASponsor(t *testing.T) {
 		require.Equal(t, gone, sponsor.outlasted(dark), site)
 	}
 }
+
+// playDarkRegion has region b's three nodes fall silent at 5 s, and one of them come back at some time.
+func playDarkRegion(patienceMs uint32, backAt time.Duration) (warnedAt, withdrawnAt time.Duration) {
+	sponsor := NewSponsor(nowhere{}, nil, initial, rand.New(rand.NewPCG(1, 2)))
+	for now := time.Duration(0); ; now += 10 * time.Millisecond {
+		for i, node := range strings.Fields("a1 b1 b2 b3 c1") {
+			if now%period == 0 && (now <= 5*time.Second || node[0] != 'b') {
+				sponsor.Receive(now, node, &wire.SponsorMessage{
+					Sessions: []uint64{uint64(i)}, Sequences: []uint64{uint64(now/period) + 1},
+					TtlsMs: []uint32{1700}, PatienceMs: []uint32{patienceMs}, Blocked: []bool{false},
+				})
+			}
+		}
+		if now >= backAt {
+			sponsor.Hear(now, "b1")
+		}
+		if sponsor.Advance(now, Input{}); sponsor.Warnings == 0 {
+			warnedAt = now
+		}
+		if sponsor.Withdrawals > 0 {
+			return warnedAt, now
+		}
+	}
+}
+
+func TestADarkRegionIsToldOfAsEarlyWhateverItsNodesHaveAskedFor(t *testing.T) {
+	calmWarning, calmWithdrawal := playDarkRegion(0, Never)
+	warning, withdrawal := playDarkRegion(6000, Never)
+	require.Equal(t, calmWarning, warning)
+	require.Equal(t, calmWithdrawal, withdrawal)
+}
+
+func TestARegionThatIsHeardJustInTimeHasItsPatienceBack(t *testing.T) {
+	_, withdrawal := playDarkRegion(6000, 6420*time.Millisecond)
+	require.Equal(t, 5*time.Second+mostPatience-mostHold, withdrawal)
+}
