@@ -68,14 +68,17 @@ func (s *Sponsor) Hear(now time.Duration, node string) {
 func (s *Sponsor) outlasted(silent hearing) bool { return s.outlastedBy(silent, goneAfter) }
 
 // outlastedBy reports whether two regions are still heard after so much of another's silence, and the backbone has worked throughout it.
-// The sponsor's own region shows nothing of that, so a gap there does not count against it.
+// The sponsor's own region shows nothing of that, and is there as long as the sponsor is, whether or not its other nodes stall.
 func (s *Sponsor) outlastedBy(silent hearing, silence time.Duration) bool {
-	throughout := 0
+	own, throughout := "", 0
+	if s.Site != "" {
+		own = s.regionOf(s.Site)
+	}
+	if own != "" && own != silent.region {
+		throughout++
+	}
 	for _, h := range s.hearings {
-		if h.at-silent.at < silence {
-			continue
-		}
-		if h.since <= silent.at || s.Site != "" && h.region == s.regionOf(s.Site) {
+		if h.region != own && h.at-silent.at >= silence && h.since <= silent.at {
 			throughout++
 		}
 	}
