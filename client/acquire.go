@@ -79,6 +79,7 @@ type terms struct {
 	bundle                  string
 	queue, existing, recall bool
 	create                  *kestrelv1.Creation
+	expiry                  *Expiry
 	// withheld leaves it to the caller to disclose the lease.
 	withheld bool
 }
@@ -92,7 +93,7 @@ func (t terms) with(options []AcquireOption) terms {
 
 func (t terms) check(key string) error {
 	home, err := limits.Home(key)
-	problems := []error{err, limits.Name("bundle label", t.bundle), limits.Value(t.create.GetValue())}
+	problems := []error{err, limits.Name("bundle label", t.bundle), limits.Value(t.create.GetValue()), t.expiry.check()}
 	for _, mate := range t.create.GetMates() {
 		its, err := limits.Home(mate.Key)
 		if err == nil && its != home {
@@ -103,6 +104,8 @@ func (t terms) check(key string) error {
 	switch {
 	case t.create != nil && t.existing:
 		return errors.New("a record that is to be created cannot be required to exist")
+	case t.create == nil && t.expiry != nil:
+		return errors.New("only a creation or a put can set an expiry")
 	case len(t.create.GetMates()) >= limits.BatchRecords || t.create.SizeVT() > limits.BatchBytes:
 		return fmt.Errorf("at most %d records and %d bytes are created at once", limits.BatchRecords, limits.BatchBytes)
 	}
@@ -114,7 +117,9 @@ func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease
 		return nil, failf(ErrInvalid, "%v", err)
 	}
 	// The request may outlive the call, and the lease keeps no part of it.
-	wanted.create = proto.CloneOf(wanted.create)
+	if wanted.create = proto.CloneOf(wanted.create); wanted.create != nil {
+		wanted.create.Expiry = wanted.expiry.message()
+	}
 	w := waiter{session: s, ctx: ctx, deadline: time.Now().Add(s.client.timeout), terms: wanted}
 	for {
 		w.announce(key)

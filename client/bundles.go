@@ -16,12 +16,13 @@ type bundleName struct{ home, label string }
 
 // CreateBundle is like [Session.Create] for several records of one home, all or none, within the
 // limits of a batch. It returns their leases in the order of their keys.
-func (s *Session) CreateBundle(ctx context.Context, label string, values map[string][]byte) ([]*Lease, error) {
+func (s *Session) CreateBundle(ctx context.Context, label string, values map[string][]byte, options ...AcquireOption) ([]*Lease, error) {
 	keys := slices.Sorted(maps.Keys(values))
 	if label == "" || len(keys) == 0 {
 		return nil, failf(ErrInvalid, "a bundle needs a label and at least one record")
 	}
-	wanted := terms{bundle: label, create: &kestrelv1.Creation{Value: values[keys[0]]}}
+	wanted := terms{create: &kestrelv1.Creation{Value: values[keys[0]]}}.with(options)
+	wanted.bundle = label
 	for _, key := range keys[1:] {
 		wanted.create.Mates = append(wanted.create.Mates, &kestrelv1.Creation_Mate{Key: key, Value: values[key]})
 	}

@@ -86,7 +86,7 @@ func checkKey(key string) error {
 func recordOf(r *kestrelv1.Record) Record {
 	return Record{
 		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(),
-		Fence: Fence(r.GetFence()), Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(),
+		Fence: Fence(r.GetFence()), Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(), Expiry: ExpiryOf(r.GetExpiry()),
 	}
 }
 
@@ -179,10 +179,11 @@ func (c *Client) Put(ctx context.Context, key string, value []byte, fence Fence,
 	if err := checkKey(key); err != nil {
 		return 0, err
 	}
-	if err := limits.Value(value); err != nil {
+	m := mutation(Mutation{Value: value}, options)
+	if err := m.check(); err != nil {
 		return 0, failf(ErrInvalid, "%v", err)
 	}
-	request := &kestrelv1.PutRequest{Key: key, Fence: uint64(fence), Value: value, ExpectedVersion: mutation(Mutation{}, options).IfVersion}
+	request := &kestrelv1.PutRequest{Key: key, Fence: uint64(fence), Value: value, ExpectedVersion: m.IfVersion, Expiry: m.Expiry.message()}
 	answered := c.noteWrite(key, fence, len(value))
 	err = c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		response, err := api.Put(ctx, request)
@@ -200,7 +201,11 @@ func (c *Client) Delete(ctx context.Context, key string, fence Fence, options ..
 	if err := checkKey(key); err != nil {
 		return err
 	}
-	request := &kestrelv1.DeleteRequest{Key: key, Fence: uint64(fence), ExpectedVersion: mutation(Mutation{}, options).IfVersion}
+	m := mutation(Mutation{Delete: true}, options)
+	if err := m.check(); err != nil {
+		return failf(ErrInvalid, "%v", err)
+	}
+	request := &kestrelv1.DeleteRequest{Key: key, Fence: uint64(fence), ExpectedVersion: m.IfVersion}
 	return c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		_, err := api.Delete(ctx, request)
 		return err

@@ -21,6 +21,8 @@ type Record struct {
 	Pool   string
 	// Queue names the waiting controllers in order. One that waits for only part of a bundle may be passed over.
 	Queue []string
+	// Expiry is zero if the record never expires.
+	Expiry Expiry
 }
 
 // Location says where a key's home is stored.
@@ -102,9 +104,11 @@ type Mutation struct {
 	Delete bool
 	// IfVersion, if set, refuses the whole batch unless the record is at this version.
 	IfVersion *uint64
+	// Expiry, if set, replaces the record's: see [Expires].
+	Expiry *Expiry
 }
 
-// A WriteOption sets a condition on a put or delete.
+// A WriteOption adds a condition to a put or delete, or an expiry to a put.
 type WriteOption func(*Mutation)
 
 // IfVersion refuses the write with [ErrVersionMismatch] unless the record is at this version.
@@ -138,6 +142,8 @@ type Change struct {
 	// Revision is where a later watch resumes.
 	Revision uint64
 	Record   Record
+	// Expired is set in a delete that the record's expiry has caused.
+	Expired Idle
 }
 
 // ChangeKind says what happened to a record.

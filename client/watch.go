@@ -126,5 +126,5 @@ func (w *watch) followAt(ctx context.Context, n *node, timeout *time.Timer) erro
 }
 
 func changeOf(change *kestrelv1.Change) Change {
-	return Change{changeKinds[change.Kind], change.Revision, recordOf(change.Record)}
+	return Change{changeKinds[change.Kind], change.Revision, recordOf(change.Record), idleCauses[change.Expired]}
 }

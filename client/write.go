@@ -185,6 +185,9 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 		if expected := batch[i].IfVersion; expected != nil {
 			batch[i].IfVersion = new(*expected)
 		}
+		if expiry := batch[i].Expiry; expiry != nil {
+			batch[i].Expiry = new(*expiry)
+		}
 	}
 
 	s.mu.Lock()
@@ -252,7 +255,7 @@ func (s *Session) checkBatch(batch []Mutation) (size int, err error) {
 		if m.Lease == nil || m.Lease.session != s {
 			return 0, errors.New("each mutation needs a lease of this session")
 		}
-		if err := limits.Value(m.Value); err != nil {
+		if err := m.check(); err != nil {
 			return 0, err
 		}
 		if limits.HomeOf(m.Lease.key) != limits.HomeOf(batch[0].Lease.key) {
@@ -267,6 +270,16 @@ func (s *Session) checkBatch(batch []Mutation) (size int, err error) {
 		return 0, fmt.Errorf("batch is %d bytes; the limit is %d", size, limits.BatchBytes)
 	}
 	return size, nil
+}
+
+func (m *Mutation) check() error {
+	if m.Delete && m.Expiry != nil {
+		return errors.New("a delete sets no expiry")
+	}
+	if err := limits.Value(m.Value); err != nil {
+		return err
+	}
+	return m.Expiry.check()
 }
 
 // draft is the message for an attempt at a write, with room for one mutation.
@@ -300,7 +313,7 @@ func (w *write) encode(l *link, attempt pipeline.Attempt) *kestrelv1.Operation {
 		}
 		*mutation = kestrelv1.Mutation{
 			Key: m.Lease.key, Fence: uint64(m.Lease.fence), Value: m.Value, Delete: m.Delete, ExpectedVersion: m.IfVersion,
-			Sequence: place.Sequence, After: place.After(&w.operation),
+			Sequence: place.Sequence, After: place.After(&w.operation), Expiry: m.Expiry.message(),
 		}
 		d.batch.Mutations = append(d.batch.Mutations, mutation)
 	}

@@ -23,6 +23,120 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RevertStep_Action int32
+
+const (
+	// Only borrows, and needs no values.
+	RevertStep_BORROW RevertStep_Action = 0
+	// Borrows, and changes and returns each unit that is ready.
+	RevertStep_APPLY RevertStep_Action = 1
+	// Is APPLY, but returns nothing. It is for a unit that no one step can hold.
+	RevertStep_APPLY_PART RevertStep_Action = 2
+	RevertStep_RETURN     RevertStep_Action = 3
+)
+
+// Enum value maps for RevertStep_Action.
+var (
+	RevertStep_Action_name = map[int32]string{
+		0: "BORROW",
+		1: "APPLY",
+		2: "APPLY_PART",
+		3: "RETURN",
+	}
+	RevertStep_Action_value = map[string]int32{
+		"BORROW":     0,
+		"APPLY":      1,
+		"APPLY_PART": 2,
+		"RETURN":     3,
+	}
+)
+
+func (x RevertStep_Action) Enum() *RevertStep_Action {
+	p := new(RevertStep_Action)
+	*p = x
+	return p
+}
+
+func (x RevertStep_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RevertStep_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_backup_proto_enumTypes[0].Descriptor()
+}
+
+func (RevertStep_Action) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_backup_proto_enumTypes[0]
+}
+
+func (x RevertStep_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RevertStep_Action.Descriptor instead.
+func (RevertStep_Action) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{18, 0}
+}
+
+type Reverted_Outcome int32
+
+const (
+	// An owner has yet to release a record, or a failover comes first.
+	Reverted_WAITING Reverted_Outcome = 0
+	// An APPLY would change it now.
+	Reverted_READY Reverted_Outcome = 1
+	Reverted_DONE  Reverted_Outcome = 2
+	// A record is neither as seen nor as wanted. The unit has been returned.
+	Reverted_CHANGED Reverted_Outcome = 3
+	// A quota or a limit refuses the unit. It has been returned.
+	Reverted_NO_ROOM Reverted_Outcome = 4
+)
+
+// Enum value maps for Reverted_Outcome.
+var (
+	Reverted_Outcome_name = map[int32]string{
+		0: "WAITING",
+		1: "READY",
+		2: "DONE",
+		3: "CHANGED",
+		4: "NO_ROOM",
+	}
+	Reverted_Outcome_value = map[string]int32{
+		"WAITING": 0,
+		"READY":   1,
+		"DONE":    2,
+		"CHANGED": 3,
+		"NO_ROOM": 4,
+	}
+)
+
+func (x Reverted_Outcome) Enum() *Reverted_Outcome {
+	p := new(Reverted_Outcome)
+	*p = x
+	return p
+}
+
+func (x Reverted_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reverted_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_backup_proto_enumTypes[1].Descriptor()
+}
+
+func (Reverted_Outcome) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_backup_proto_enumTypes[1]
+}
+
+func (x Reverted_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reverted_Outcome.Descriptor instead.
+func (Reverted_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{21, 0}
+}
+
 type ReadBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Read a cell that has no majority from its best surviving replica.
@@ -303,7 +417,8 @@ type BackupRecord struct {
 	// name@site of the controller that the record returns to.
 	Origin string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Records of a home with the same bundle label move as one only if this is the same too.
-	Lot           uint64 `protobuf:"varint,8,opt,name=lot,proto3" json:"lot,omitempty"`
+	Lot           uint64  `protobuf:"varint,8,opt,name=lot,proto3" json:"lot,omitempty"`
+	Expiry        *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +509,13 @@ func (x *BackupRecord) GetLot() uint64 {
 	return 0
 }
 
+func (x *BackupRecord) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
 type BackupSummary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Cluster   string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -421,8 +543,10 @@ type BackupSummary struct {
 	LotsByHolder bool `protobuf:"varint,142,opt,name=lots_by_holder,json=lotsByHolder,proto3" json:"lots_by_holder,omitempty"`
 	// The file is to have a header that releases before 0.7.0 refuse, since they would leave out or misread its changes.
 	BarsOldReaders bool `protobuf:"varint,143,opt,name=bars_old_readers,json=barsOldReaders,proto3" json:"bars_old_readers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The Unix time when every home had been read, by the clock of the command that wrote the file. Releases before 0.8.0 leave it zero.
+	FinishedMs    int64 `protobuf:"varint,400,opt,name=finished_ms,json=finishedMs,proto3" json:"finished_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupSummary) Reset() {
@@ -551,6 +675,13 @@ func (x *BackupSummary) GetBarsOldReaders() bool {
 		return x.BarsOldReaders
 	}
 	return false
+}
+
+func (x *BackupSummary) GetFinishedMs() int64 {
+	if x != nil {
+		return x.FinishedMs
+	}
+	return 0
 }
 
 type BackupHome struct {
@@ -1395,6 +1526,398 @@ func (*OpenHomeResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
+type PlanRevertRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a certificate.
+	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRevertRequest) Reset() {
+	*x = PlanRevertRequest{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRevertRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRevertRequest) ProtoMessage() {}
+
+func (x *PlanRevertRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRevertRequest.ProtoReflect.Descriptor instead.
+func (*PlanRevertRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PlanRevertRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type PlanRevertResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's name.
+	Cluster       string   `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Homes         []string `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRevertResponse) Reset() {
+	*x = PlanRevertResponse{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRevertResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRevertResponse) ProtoMessage() {}
+
+func (x *PlanRevertResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRevertResponse.ProtoReflect.Descriptor instead.
+func (*PlanRevertResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PlanRevertResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *PlanRevertResponse) GetHomes() []string {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+type RevertRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The whole revert, for the audit trail. A step changes no record outside the prefix.
+	Prefix        string      `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	To            string      `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Step          *RevertStep `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertRequest) Reset() {
+	*x = RevertRequest{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertRequest) ProtoMessage() {}
+
+func (x *RevertRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
+func (*RevertRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RevertRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *RevertRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *RevertRequest) GetStep() *RevertStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+// RevertStep has at most 1,024 records and 4 MiB of values. It may be repeated.
+//
+// No record is changed while its owner believes in its lease. A step therefore borrows the records: it recalls them with their bundles, and
+// keeps those that are released for their owners. They return under new fences when a step says so, or 5 s after the last that named them.
+type RevertStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	Action        RevertStep_Action      `protobuf:"varint,2,opt,name=action,proto3,enum=kestrel.v1.RevertStep_Action" json:"action,omitempty"`
+	Units         []*RevertStep_Unit     `protobuf:"bytes,3,rep,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertStep) Reset() {
+	*x = RevertStep{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertStep) ProtoMessage() {}
+
+func (x *RevertStep) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertStep.ProtoReflect.Descriptor instead.
+func (*RevertStep) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RevertStep) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *RevertStep) GetAction() RevertStep_Action {
+	if x != nil {
+		return x.Action
+	}
+	return RevertStep_BORROW
+}
+
+func (x *RevertStep) GetUnits() []*RevertStep_Unit {
+	if x != nil {
+		return x.Units
+	}
+	return nil
+}
+
+// Reversal takes one record from what a plan saw to what it wants. A record that is as wanted is not written.
+type Reversal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Each is unset for a record that does not exist.
+	Seen          *Reversal_Seen   `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	Wanted        *Reversal_Wanted `protobuf:"bytes,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reversal) Reset() {
+	*x = Reversal{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reversal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reversal) ProtoMessage() {}
+
+func (x *Reversal) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reversal.ProtoReflect.Descriptor instead.
+func (*Reversal) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Reversal) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Reversal) GetSeen() *Reversal_Seen {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Reversal) GetWanted() *Reversal_Wanted {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+type RevertResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each unit.
+	Units []*Reverted `protobuf:"bytes,1,rep,name=units,proto3" json:"units,omitempty"`
+	// The cell has more urgent work. Finish what has been borrowed, and borrow no more until a step without units says otherwise.
+	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertResponse) Reset() {
+	*x = RevertResponse{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertResponse) ProtoMessage() {}
+
+func (x *RevertResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
+func (*RevertResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RevertResponse) GetUnits() []*Reverted {
+	if x != nil {
+		return x.Units
+	}
+	return nil
+}
+
+func (x *RevertResponse) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+type Reverted struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome Reverted_Outcome       `protobuf:"varint,1,opt,name=outcome,proto3,enum=kestrel.v1.Reverted_Outcome" json:"outcome,omitempty"`
+	// For CHANGED the key, and for NO_ROOM the reason.
+	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reverted) Reset() {
+	*x = Reverted{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reverted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reverted) ProtoMessage() {}
+
+func (x *Reverted) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reverted.ProtoReflect.Descriptor instead.
+func (*Reverted) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Reverted) GetOutcome() Reverted_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Reverted_WAITING
+}
+
+func (x *Reverted) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 type Intake_Home struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1412,7 +1935,7 @@ type Intake_Home struct {
 
 func (x *Intake_Home) Reset() {
 	*x = Intake_Home{}
-	mi := &file_kestrel_v1_backup_proto_msgTypes[16]
+	mi := &file_kestrel_v1_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1947,7 @@ func (x *Intake_Home) String() string {
 func (*Intake_Home) ProtoMessage() {}
 
 func (x *Intake_Home) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_backup_proto_msgTypes[16]
+	mi := &file_kestrel_v1_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,12 +2005,229 @@ func (x *Intake_Home) GetEdition() uint64 {
 	return 0
 }
 
+// Unit is records that change in one batch, all or none.
+type RevertStep_Unit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*Reversal            `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertStep_Unit) Reset() {
+	*x = RevertStep_Unit{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertStep_Unit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertStep_Unit) ProtoMessage() {}
+
+func (x *RevertStep_Unit) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertStep_Unit.ProtoReflect.Descriptor instead.
+func (*RevertStep_Unit) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *RevertStep_Unit) GetRecords() []*Reversal {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type Reversal_Seen struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Fence   uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The XXH64 of the value.
+	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reversal_Seen) Reset() {
+	*x = Reversal_Seen{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reversal_Seen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reversal_Seen) ProtoMessage() {}
+
+func (x *Reversal_Seen) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reversal_Seen.ProtoReflect.Descriptor instead.
+func (*Reversal_Seen) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *Reversal_Seen) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Reversal_Seen) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Reversal_Seen) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+type Reversal_Wanted struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Expiry *Expiry                `protobuf:"bytes,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// The rest counts only for a record that has to be made again. The first four are as in BackupRecord.
+	Bundle string `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Pool   string `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`
+	Origin string `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	Lot    uint64 `protobuf:"varint,7,opt,name=lot,proto3" json:"lot,omitempty"`
+	// A record of its bundle that still exists. It goes wherever that one is.
+	Mate string `protobuf:"bytes,8,opt,name=mate,proto3" json:"mate,omitempty"`
+	// Otherwise it goes to this name@site, if that is in its pool, and else to the pool.
+	Owner         string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reversal_Wanted) Reset() {
+	*x = Reversal_Wanted{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reversal_Wanted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reversal_Wanted) ProtoMessage() {}
+
+func (x *Reversal_Wanted) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reversal_Wanted.ProtoReflect.Descriptor instead.
+func (*Reversal_Wanted) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{19, 1}
+}
+
+func (x *Reversal_Wanted) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Reversal_Wanted) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Reversal_Wanted) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Reversal_Wanted) GetBundle() string {
+	if x != nil {
+		return x.Bundle
+	}
+	return ""
+}
+
+func (x *Reversal_Wanted) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Reversal_Wanted) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Reversal_Wanted) GetLot() uint64 {
+	if x != nil {
+		return x.Lot
+	}
+	return 0
+}
+
+func (x *Reversal_Wanted) GetMate() string {
+	if x != nil {
+		return x.Mate
+	}
+	return ""
+}
+
+func (x *Reversal_Wanted) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 var File_kestrel_v1_backup_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17kestrel/v1/backup.proto\x12\n" +
-	"kestrel.v1\x1a\x16kestrel/v1/admin.proto\"\x86\x01\n" +
+	"kestrel.v1\x1a\x16kestrel/v1/admin.proto\x1a\x1akestrel/v1/ownership.proto\"\x86\x01\n" +
 	"\x11ReadBackupRequest\x12\x18\n" +
 	"\asalvage\x18\x01 \x01(\bR\asalvage\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1f\n" +
@@ -1506,7 +2246,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x122\n" +
 	"\arecords\x18\x04 \x03(\v2\x18.kestrel.v1.BackupRecordR\arecords\x12\x14\n" +
-	"\x05hosts\x18F \x01(\fR\x05hosts\"\xbc\x01\n" +
+	"\x05hosts\x18F \x01(\fR\x05hosts\"\xe8\x01\n" +
 	"\fBackupRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1515,7 +2255,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\b \x01(\x04R\x03lot\"\xe9\x03\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\x12*\n" +
+	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\"\x8b\x04\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1533,7 +2274,9 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x11.kestrel.v1.QuotaR\x06quotas\x12\"\n" +
 	"\fwith_changes\x18\x8d\x01 \x01(\bR\vwithChanges\x12%\n" +
 	"\x0elots_by_holder\x18\x8e\x01 \x01(\bR\flotsByHolder\x12)\n" +
-	"\x10bars_old_readers\x18\x8f\x01 \x01(\bR\x0ebarsOldReaders\"\xbf\x01\n" +
+	"\x10bars_old_readers\x18\x8f\x01 \x01(\bR\x0ebarsOldReaders\x12 \n" +
+	"\vfinished_ms\x18\x90\x03 \x01(\x03R\n" +
+	"finishedMs\"\xbf\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1625,7 +2368,61 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x0fOpenHomeRequest\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\bR\bunlisted\"\x12\n" +
-	"\x10OpenHomeResponse2\xb8\x03\n" +
+	"\x10OpenHomeResponse\"+\n" +
+	"\x11PlanRevertRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"D\n" +
+	"\x12PlanRevertResponse\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
+	"\x05homes\x18\x02 \x03(\tR\x05homes\"c\n" +
+	"\rRevertRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12*\n" +
+	"\x04step\x18\x03 \x01(\v2\x16.kestrel.v1.RevertStepR\x04step\"\xff\x01\n" +
+	"\n" +
+	"RevertStep\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\tR\x04home\x125\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x1d.kestrel.v1.RevertStep.ActionR\x06action\x121\n" +
+	"\x05units\x18\x03 \x03(\v2\x1b.kestrel.v1.RevertStep.UnitR\x05units\x1a6\n" +
+	"\x04Unit\x12.\n" +
+	"\arecords\x18\x01 \x03(\v2\x14.kestrel.v1.ReversalR\arecords\";\n" +
+	"\x06Action\x12\n" +
+	"\n" +
+	"\x06BORROW\x10\x00\x12\t\n" +
+	"\x05APPLY\x10\x01\x12\x0e\n" +
+	"\n" +
+	"APPLY_PART\x10\x02\x12\n" +
+	"\n" +
+	"\x06RETURN\x10\x03\"\xb5\x03\n" +
+	"\bReversal\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x04seen\x18\x02 \x01(\v2\x19.kestrel.v1.Reversal.SeenR\x04seen\x123\n" +
+	"\x06wanted\x18\x03 \x01(\v2\x1b.kestrel.v1.Reversal.WantedR\x06wanted\x1aN\n" +
+	"\x04Seen\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x1a\xe2\x01\n" +
+	"\x06Wanted\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12*\n" +
+	"\x06expiry\x18\x03 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x12\x16\n" +
+	"\x06bundle\x18\x04 \x01(\tR\x06bundle\x12\x12\n" +
+	"\x04pool\x18\x05 \x01(\tR\x04pool\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\tR\x06origin\x12\x10\n" +
+	"\x03lot\x18\a \x01(\x04R\x03lot\x12\x12\n" +
+	"\x04mate\x18\b \x01(\tR\x04mate\x12\x14\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\"P\n" +
+	"\x0eRevertResponse\x12*\n" +
+	"\x05units\x18\x01 \x03(\v2\x14.kestrel.v1.RevertedR\x05units\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xa1\x01\n" +
+	"\bReverted\x126\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x1c.kestrel.v1.Reverted.OutcomeR\aoutcome\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"E\n" +
+	"\aOutcome\x12\v\n" +
+	"\aWAITING\x10\x00\x12\t\n" +
+	"\x05READY\x10\x01\x12\b\n" +
+	"\x04DONE\x10\x02\x12\v\n" +
+	"\aCHANGED\x10\x03\x12\v\n" +
+	"\aNO_ROOM\x10\x042\xc6\x04\n" +
 	"\x06Backup\x12F\n" +
 	"\n" +
 	"ReadBackup\x12\x1d.kestrel.v1.ReadBackupRequest\x1a\x17.kestrel.v1.BackupFrame0\x01\x12C\n" +
@@ -1634,7 +2431,10 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\fPlanRecovery\x12\x1f.kestrel.v1.PlanRecoveryRequest\x1a\x18.kestrel.v1.RecoveryPlan\x12?\n" +
 	"\n" +
 	"RetireCell\x12\x1d.kestrel.v1.RetireCellRequest\x1a\x12.kestrel.v1.Intake\x12E\n" +
-	"\bOpenHome\x12\x1b.kestrel.v1.OpenHomeRequest\x1a\x1c.kestrel.v1.OpenHomeResponseB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
+	"\bOpenHome\x12\x1b.kestrel.v1.OpenHomeRequest\x1a\x1c.kestrel.v1.OpenHomeResponse\x12K\n" +
+	"\n" +
+	"PlanRevert\x12\x1d.kestrel.v1.PlanRevertRequest\x1a\x1e.kestrel.v1.PlanRevertResponse\x12?\n" +
+	"\x06Revert\x12\x19.kestrel.v1.RevertRequest\x1a\x1a.kestrel.v1.RevertResponseB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
 
 var (
 	file_kestrel_v1_backup_proto_rawDescOnce sync.Once
@@ -1648,61 +2448,89 @@ func file_kestrel_v1_backup_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_backup_proto_rawDescData
 }
 
-var file_kestrel_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_kestrel_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_kestrel_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_kestrel_v1_backup_proto_goTypes = []any{
-	(*ReadBackupRequest)(nil),   // 0: kestrel.v1.ReadBackupRequest
-	(*BackupFrame)(nil),         // 1: kestrel.v1.BackupFrame
-	(*BackupPage)(nil),          // 2: kestrel.v1.BackupPage
-	(*BackupRecord)(nil),        // 3: kestrel.v1.BackupRecord
-	(*BackupSummary)(nil),       // 4: kestrel.v1.BackupSummary
-	(*BackupHome)(nil),          // 5: kestrel.v1.BackupHome
-	(*BeginRestoreRequest)(nil), // 6: kestrel.v1.BeginRestoreRequest
-	(*Intake)(nil),              // 7: kestrel.v1.Intake
-	(*RestorePageRequest)(nil),  // 8: kestrel.v1.RestorePageRequest
-	(*RestorePageResponse)(nil), // 9: kestrel.v1.RestorePageResponse
-	(*PlanRecoveryRequest)(nil), // 10: kestrel.v1.PlanRecoveryRequest
-	(*RecoveryPlan)(nil),        // 11: kestrel.v1.RecoveryPlan
-	(*RetireCellRequest)(nil),   // 12: kestrel.v1.RetireCellRequest
-	(*OpenHomeRequest)(nil),     // 13: kestrel.v1.OpenHomeRequest
-	(*OpenHomeResponse)(nil),    // 14: kestrel.v1.OpenHomeResponse
-	nil,                         // 15: kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
-	(*Intake_Home)(nil),         // 16: kestrel.v1.Intake.Home
-	nil,                         // 17: kestrel.v1.Intake.BytesEntry
-	(*Quota)(nil),               // 18: kestrel.v1.Quota
+	(RevertStep_Action)(0),      // 0: kestrel.v1.RevertStep.Action
+	(Reverted_Outcome)(0),       // 1: kestrel.v1.Reverted.Outcome
+	(*ReadBackupRequest)(nil),   // 2: kestrel.v1.ReadBackupRequest
+	(*BackupFrame)(nil),         // 3: kestrel.v1.BackupFrame
+	(*BackupPage)(nil),          // 4: kestrel.v1.BackupPage
+	(*BackupRecord)(nil),        // 5: kestrel.v1.BackupRecord
+	(*BackupSummary)(nil),       // 6: kestrel.v1.BackupSummary
+	(*BackupHome)(nil),          // 7: kestrel.v1.BackupHome
+	(*BeginRestoreRequest)(nil), // 8: kestrel.v1.BeginRestoreRequest
+	(*Intake)(nil),              // 9: kestrel.v1.Intake
+	(*RestorePageRequest)(nil),  // 10: kestrel.v1.RestorePageRequest
+	(*RestorePageResponse)(nil), // 11: kestrel.v1.RestorePageResponse
+	(*PlanRecoveryRequest)(nil), // 12: kestrel.v1.PlanRecoveryRequest
+	(*RecoveryPlan)(nil),        // 13: kestrel.v1.RecoveryPlan
+	(*RetireCellRequest)(nil),   // 14: kestrel.v1.RetireCellRequest
+	(*OpenHomeRequest)(nil),     // 15: kestrel.v1.OpenHomeRequest
+	(*OpenHomeResponse)(nil),    // 16: kestrel.v1.OpenHomeResponse
+	(*PlanRevertRequest)(nil),   // 17: kestrel.v1.PlanRevertRequest
+	(*PlanRevertResponse)(nil),  // 18: kestrel.v1.PlanRevertResponse
+	(*RevertRequest)(nil),       // 19: kestrel.v1.RevertRequest
+	(*RevertStep)(nil),          // 20: kestrel.v1.RevertStep
+	(*Reversal)(nil),            // 21: kestrel.v1.Reversal
+	(*RevertResponse)(nil),      // 22: kestrel.v1.RevertResponse
+	(*Reverted)(nil),            // 23: kestrel.v1.Reverted
+	nil,                         // 24: kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
+	(*Intake_Home)(nil),         // 25: kestrel.v1.Intake.Home
+	nil,                         // 26: kestrel.v1.Intake.BytesEntry
+	(*RevertStep_Unit)(nil),     // 27: kestrel.v1.RevertStep.Unit
+	(*Reversal_Seen)(nil),       // 28: kestrel.v1.Reversal.Seen
+	(*Reversal_Wanted)(nil),     // 29: kestrel.v1.Reversal.Wanted
+	(*Expiry)(nil),              // 30: kestrel.v1.Expiry
+	(*Quota)(nil),               // 31: kestrel.v1.Quota
 }
 var file_kestrel_v1_backup_proto_depIdxs = []int32{
-	2,  // 0: kestrel.v1.BackupFrame.page:type_name -> kestrel.v1.BackupPage
-	4,  // 1: kestrel.v1.BackupFrame.commit:type_name -> kestrel.v1.BackupSummary
-	4,  // 2: kestrel.v1.BackupFrame.summary:type_name -> kestrel.v1.BackupSummary
-	3,  // 3: kestrel.v1.BackupPage.records:type_name -> kestrel.v1.BackupRecord
-	5,  // 4: kestrel.v1.BackupSummary.homes:type_name -> kestrel.v1.BackupHome
-	18, // 5: kestrel.v1.BackupSummary.quotas:type_name -> kestrel.v1.Quota
-	4,  // 6: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
-	5,  // 7: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
-	15, // 8: kestrel.v1.BeginRestoreRequest.earlier_bytes:type_name -> kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
-	16, // 9: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
-	17, // 10: kestrel.v1.Intake.bytes:type_name -> kestrel.v1.Intake.BytesEntry
-	16, // 11: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
-	2,  // 12: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
-	5,  // 13: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
-	4,  // 14: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
-	0,  // 15: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
-	6,  // 16: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
-	8,  // 17: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
-	10, // 18: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
-	12, // 19: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
-	13, // 20: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
-	1,  // 21: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
-	7,  // 22: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
-	9,  // 23: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
-	11, // 24: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
-	7,  // 25: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
-	14, // 26: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: kestrel.v1.BackupFrame.page:type_name -> kestrel.v1.BackupPage
+	6,  // 1: kestrel.v1.BackupFrame.commit:type_name -> kestrel.v1.BackupSummary
+	6,  // 2: kestrel.v1.BackupFrame.summary:type_name -> kestrel.v1.BackupSummary
+	5,  // 3: kestrel.v1.BackupPage.records:type_name -> kestrel.v1.BackupRecord
+	30, // 4: kestrel.v1.BackupRecord.expiry:type_name -> kestrel.v1.Expiry
+	7,  // 5: kestrel.v1.BackupSummary.homes:type_name -> kestrel.v1.BackupHome
+	31, // 6: kestrel.v1.BackupSummary.quotas:type_name -> kestrel.v1.Quota
+	6,  // 7: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
+	7,  // 8: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
+	24, // 9: kestrel.v1.BeginRestoreRequest.earlier_bytes:type_name -> kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
+	25, // 10: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
+	26, // 11: kestrel.v1.Intake.bytes:type_name -> kestrel.v1.Intake.BytesEntry
+	25, // 12: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
+	4,  // 13: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
+	7,  // 14: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
+	6,  // 15: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
+	20, // 16: kestrel.v1.RevertRequest.step:type_name -> kestrel.v1.RevertStep
+	0,  // 17: kestrel.v1.RevertStep.action:type_name -> kestrel.v1.RevertStep.Action
+	27, // 18: kestrel.v1.RevertStep.units:type_name -> kestrel.v1.RevertStep.Unit
+	28, // 19: kestrel.v1.Reversal.seen:type_name -> kestrel.v1.Reversal.Seen
+	29, // 20: kestrel.v1.Reversal.wanted:type_name -> kestrel.v1.Reversal.Wanted
+	23, // 21: kestrel.v1.RevertResponse.units:type_name -> kestrel.v1.Reverted
+	1,  // 22: kestrel.v1.Reverted.outcome:type_name -> kestrel.v1.Reverted.Outcome
+	21, // 23: kestrel.v1.RevertStep.Unit.records:type_name -> kestrel.v1.Reversal
+	30, // 24: kestrel.v1.Reversal.Wanted.expiry:type_name -> kestrel.v1.Expiry
+	2,  // 25: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
+	8,  // 26: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
+	10, // 27: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
+	12, // 28: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
+	14, // 29: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
+	15, // 30: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
+	17, // 31: kestrel.v1.Backup.PlanRevert:input_type -> kestrel.v1.PlanRevertRequest
+	19, // 32: kestrel.v1.Backup.Revert:input_type -> kestrel.v1.RevertRequest
+	3,  // 33: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
+	9,  // 34: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
+	11, // 35: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
+	13, // 36: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
+	9,  // 37: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
+	16, // 38: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
+	18, // 39: kestrel.v1.Backup.PlanRevert:output_type -> kestrel.v1.PlanRevertResponse
+	22, // 40: kestrel.v1.Backup.Revert:output_type -> kestrel.v1.RevertResponse
+	33, // [33:41] is the sub-list for method output_type
+	25, // [25:33] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_backup_proto_init() }
@@ -1711,6 +2539,7 @@ func file_kestrel_v1_backup_proto_init() {
 		return
 	}
 	file_kestrel_v1_admin_proto_init()
+	file_kestrel_v1_ownership_proto_init()
 	file_kestrel_v1_backup_proto_msgTypes[1].OneofWrappers = []any{
 		(*BackupFrame_Page)(nil),
 		(*BackupFrame_Commit)(nil),
@@ -1722,13 +2551,14 @@ func file_kestrel_v1_backup_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_backup_proto_rawDesc), len(file_kestrel_v1_backup_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      2,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_kestrel_v1_backup_proto_goTypes,
 		DependencyIndexes: file_kestrel_v1_backup_proto_depIdxs,
+		EnumInfos:         file_kestrel_v1_backup_proto_enumTypes,
 		MessageInfos:      file_kestrel_v1_backup_proto_msgTypes,
 	}.Build()
 	File_kestrel_v1_backup_proto = out.File

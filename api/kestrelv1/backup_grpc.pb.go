@@ -27,6 +27,8 @@ const (
 	Backup_PlanRecovery_FullMethodName = "/kestrel.v1.Backup/PlanRecovery"
 	Backup_RetireCell_FullMethodName   = "/kestrel.v1.Backup/RetireCell"
 	Backup_OpenHome_FullMethodName     = "/kestrel.v1.Backup/OpenHome"
+	Backup_PlanRevert_FullMethodName   = "/kestrel.v1.Backup/PlanRevert"
+	Backup_Revert_FullMethodName       = "/kestrel.v1.Backup/Revert"
 )
 
 // BackupClient is the client API for Backup service.
@@ -34,7 +36,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Backup is served by every node, to operators only. Errors carry a Failure, and every call may be
-// repeated. The commands `backup`, `restore` and `admin recover-cell` drive it.
+// repeated. The commands `backup`, `restore`, `revert` and `admin recover-cell` drive it.
 type BackupClient interface {
 	// ReadBackup sends every home once. It needs a majority of every cell, but no parent.
 	ReadBackup(ctx context.Context, in *ReadBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupFrame], error)
@@ -48,6 +50,10 @@ type BackupClient interface {
 	RetireCell(ctx context.Context, in *RetireCellRequest, opts ...grpc.CallOption) (*Intake, error)
 	// OpenHome gives up the records of a home that waits for a restore, and serves it empty.
 	OpenHome(ctx context.Context, in *OpenHomeRequest, opts ...grpc.CallOption) (*OpenHomeResponse, error)
+	// PlanRevert changes nothing. It lists the homes that a prefix covers, or refuses if the cluster cannot revert them.
+	PlanRevert(ctx context.Context, in *PlanRevertRequest, opts ...grpc.CallOption) (*PlanRevertResponse, error)
+	// Revert takes one step in putting back some records of a home.
+	Revert(ctx context.Context, in *RevertRequest, opts ...grpc.CallOption) (*RevertResponse, error)
 }
 
 type backupClient struct {
@@ -127,12 +133,32 @@ func (c *backupClient) OpenHome(ctx context.Context, in *OpenHomeRequest, opts .
 	return out, nil
 }
 
+func (c *backupClient) PlanRevert(ctx context.Context, in *PlanRevertRequest, opts ...grpc.CallOption) (*PlanRevertResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PlanRevertResponse)
+	err := c.cc.Invoke(ctx, Backup_PlanRevert_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) Revert(ctx context.Context, in *RevertRequest, opts ...grpc.CallOption) (*RevertResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevertResponse)
+	err := c.cc.Invoke(ctx, Backup_Revert_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
 //
 // Backup is served by every node, to operators only. Errors carry a Failure, and every call may be
-// repeated. The commands `backup`, `restore` and `admin recover-cell` drive it.
+// repeated. The commands `backup`, `restore`, `revert` and `admin recover-cell` drive it.
 type BackupServer interface {
 	// ReadBackup sends every home once. It needs a majority of every cell, but no parent.
 	ReadBackup(*ReadBackupRequest, grpc.ServerStreamingServer[BackupFrame]) error
@@ -146,6 +172,10 @@ type BackupServer interface {
 	RetireCell(context.Context, *RetireCellRequest) (*Intake, error)
 	// OpenHome gives up the records of a home that waits for a restore, and serves it empty.
 	OpenHome(context.Context, *OpenHomeRequest) (*OpenHomeResponse, error)
+	// PlanRevert changes nothing. It lists the homes that a prefix covers, or refuses if the cluster cannot revert them.
+	PlanRevert(context.Context, *PlanRevertRequest) (*PlanRevertResponse, error)
+	// Revert takes one step in putting back some records of a home.
+	Revert(context.Context, *RevertRequest) (*RevertResponse, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -173,6 +203,12 @@ func (UnimplementedBackupServer) RetireCell(context.Context, *RetireCellRequest)
 }
 func (UnimplementedBackupServer) OpenHome(context.Context, *OpenHomeRequest) (*OpenHomeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenHome not implemented")
+}
+func (UnimplementedBackupServer) PlanRevert(context.Context, *PlanRevertRequest) (*PlanRevertResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlanRevert not implemented")
+}
+func (UnimplementedBackupServer) Revert(context.Context, *RevertRequest) (*RevertResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revert not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -296,6 +332,42 @@ func _Backup_OpenHome_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_PlanRevert_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlanRevertRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).PlanRevert(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_PlanRevert_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).PlanRevert(ctx, req.(*PlanRevertRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_Revert_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevertRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).Revert(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_Revert_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).Revert(ctx, req.(*RevertRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -322,6 +394,14 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "OpenHome",
 			Handler:    _Backup_OpenHome_Handler,
+		},
+		{
+			MethodName: "PlanRevert",
+			Handler:    _Backup_PlanRevert_Handler,
+		},
+		{
+			MethodName: "Revert",
+			Handler:    _Backup_Revert_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -231,7 +231,57 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41, 0}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42, 0}
+}
+
+// Idle names the part of its Expiry that a record has reached.
+type Change_Idle int32
+
+const (
+	Change_NOT_IDLE  Change_Idle = 0
+	Change_UNOWNED   Change_Idle = 1
+	Change_UNWRITTEN Change_Idle = 2
+)
+
+// Enum value maps for Change_Idle.
+var (
+	Change_Idle_name = map[int32]string{
+		0: "NOT_IDLE",
+		1: "UNOWNED",
+		2: "UNWRITTEN",
+	}
+	Change_Idle_value = map[string]int32{
+		"NOT_IDLE":  0,
+		"UNOWNED":   1,
+		"UNWRITTEN": 2,
+	}
+)
+
+func (x Change_Idle) Enum() *Change_Idle {
+	p := new(Change_Idle)
+	*p = x
+	return p
+}
+
+func (x Change_Idle) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change_Idle) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_ownership_proto_enumTypes[3].Descriptor()
+}
+
+func (Change_Idle) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_ownership_proto_enumTypes[3]
+}
+
+func (x Change_Idle) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change_Idle.Descriptor instead.
+func (Change_Idle) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42, 1}
 }
 
 type FeedBatch_Kind int32
@@ -278,11 +328,11 @@ func (x FeedBatch_Kind) String() string {
 }
 
 func (FeedBatch_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_ownership_proto_enumTypes[3].Descriptor()
+	return file_kestrel_v1_ownership_proto_enumTypes[4].Descriptor()
 }
 
 func (FeedBatch_Kind) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_ownership_proto_enumTypes[3]
+	return &file_kestrel_v1_ownership_proto_enumTypes[4]
 }
 
 func (x FeedBatch_Kind) Number() protoreflect.EnumNumber {
@@ -291,7 +341,7 @@ func (x FeedBatch_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FeedBatch_Kind.Descriptor instead.
 func (FeedBatch_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44, 0}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // Failure says why an operation failed. Except for UNKNOWN, it did not and will not take effect.
@@ -1803,7 +1853,9 @@ type Creation struct {
 	Mates []*Creation_Mate `protobuf:"bytes,2,rep,name=mates,proto3" json:"mates,omitempty"`
 	// The record is a reservation, and these are its host's capacities, by the names in its key. It is made only if it fits
 	// beside the host's other reservations, and otherwise the answer is HELD. A cancel leaves it in no pool. It needs `checks_fit`.
-	Capacities    map[string]float64 `protobuf:"bytes,3,rep,name=capacities,proto3" json:"capacities,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Capacities map[string]float64 `protobuf:"bytes,3,rep,name=capacities,proto3" json:"capacities,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// For the record and its mates.
+	Expiry        *Expiry `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,6 +1907,13 @@ func (x *Creation) GetMates() []*Creation_Mate {
 func (x *Creation) GetCapacities() map[string]float64 {
 	if x != nil {
 		return x.Capacities
+	}
+	return nil
+}
+
+func (x *Creation) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -2339,8 +2398,10 @@ type PutRequest struct {
 	Fence           uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	Value           []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	ExpectedVersion *uint64                `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Mutation.
+	Expiry        *Expiry `protobuf:"bytes,5,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -2399,6 +2460,13 @@ func (x *PutRequest) GetExpectedVersion() uint64 {
 		return *x.ExpectedVersion
 	}
 	return 0
+}
+
+func (x *PutRequest) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
 }
 
 type PutResponse struct {
@@ -2556,7 +2624,9 @@ type Mutation struct {
 	// This write then waits for that one, and is refused if that one never applies. On Operate, a first attempt
 	// with a request ID that follows a refused write is UNKNOWN instead, because its retry decides: that is
 	// refused if it still names the write, and goes ahead if it does not.
-	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, replaces the record's expiry, and an empty one ends it. Otherwise that stays as it is.
+	Expiry        *Expiry `protobuf:"bytes,8,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2640,6 +2710,69 @@ func (x *Mutation) GetAfter() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+// Expiry has a record deleted once it has been idle for either of two times. Zero is never, and the most is ten years.
+// A restart, a move or a restore may make that later, and nothing makes it earlier.
+type Expiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With no owner.
+	UnownedSeconds uint32 `protobuf:"varint,1,opt,name=unowned_seconds,json=unownedSeconds,proto3" json:"unowned_seconds,omitempty"`
+	// With no write. An owner loses its lease.
+	UnwrittenSeconds uint32 `protobuf:"varint,2,opt,name=unwritten_seconds,json=unwrittenSeconds,proto3" json:"unwritten_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Expiry) GetUnownedSeconds() uint32 {
+	if x != nil {
+		return x.UnownedSeconds
+	}
+	return 0
+}
+
+func (x *Expiry) GetUnwrittenSeconds() uint32 {
+	if x != nil {
+		return x.UnwrittenSeconds
+	}
+	return 0
+}
+
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional. The session need not be open on this node.
@@ -2660,7 +2793,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2805,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2818,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchRequest) GetSession() string {
@@ -2733,7 +2866,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2878,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2891,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchResponse) GetVersions() []uint64 {
@@ -2782,7 +2915,7 @@ type OperateRequest struct {
 
 func (x *OperateRequest) Reset() {
 	*x = OperateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2927,7 @@ func (x *OperateRequest) String() string {
 func (*OperateRequest) ProtoMessage() {}
 
 func (x *OperateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2940,7 @@ func (x *OperateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateRequest.ProtoReflect.Descriptor instead.
 func (*OperateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OperateRequest) GetSession() string {
@@ -2851,7 +2984,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2996,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3009,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -2988,7 +3121,7 @@ type OperateResponse struct {
 
 func (x *OperateResponse) Reset() {
 	*x = OperateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3133,7 @@ func (x *OperateResponse) String() string {
 func (*OperateResponse) ProtoMessage() {}
 
 func (x *OperateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3146,7 @@ func (x *OperateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateResponse.ProtoReflect.Descriptor instead.
 func (*OperateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OperateResponse) GetResults() []*OperationResult {
@@ -3050,7 +3183,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3195,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3208,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OperationResult) GetTag() uint64 {
@@ -3160,14 +3293,16 @@ type Record struct {
 	Bundle string `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	Pool   string `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
 	// The controllers that wait, first in line first.
-	Queue         []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
+	Queue []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
+	// Unset if the record never expires.
+	Expiry        *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3314,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3327,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Record) GetKey() string {
@@ -3251,6 +3386,13 @@ func (x *Record) GetQueue() []string {
 	return nil
 }
 
+func (x *Record) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3263,7 +3405,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3417,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3430,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -3314,7 +3456,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3468,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3481,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetResponse) GetRecord() *Record {
@@ -3371,7 +3513,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3525,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3538,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -3464,7 +3606,7 @@ type ReadPoint struct {
 
 func (x *ReadPoint) Reset() {
 	*x = ReadPoint{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3618,7 @@ func (x *ReadPoint) String() string {
 func (*ReadPoint) ProtoMessage() {}
 
 func (x *ReadPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3631,7 @@ func (x *ReadPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPoint.ProtoReflect.Descriptor instead.
 func (*ReadPoint) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadPoint) GetCell() uint64 {
@@ -3541,7 +3683,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3695,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3708,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListResponse) GetRecords() []*Record {
@@ -3611,7 +3753,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3765,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3778,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -3674,7 +3816,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3828,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3841,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -3731,14 +3873,16 @@ type Change struct {
 	// For a backup's OWNER: only the record's pool, bundle or heritage has changed. That takes no revision, so the last one repeats.
 	Relabelled bool `protobuf:"varint,4,opt,name=relabelled,proto3" json:"relabelled,omitempty"`
 	// For a backup, with an OWNER and with a record of a snapshot. Changes that were made in an older format than 0.7.0's have none.
-	Heritage      *Heritage `protobuf:"bytes,5,opt,name=heritage,proto3" json:"heritage,omitempty"`
+	Heritage *Heritage `protobuf:"bytes,5,opt,name=heritage,proto3" json:"heritage,omitempty"`
+	// For a DELETE that the record's expiry has caused.
+	Expired       Change_Idle `protobuf:"varint,20,opt,name=expired,proto3,enum=kestrel.v1.Change_Idle" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3894,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3907,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -3801,6 +3945,13 @@ func (x *Change) GetHeritage() *Heritage {
 	return nil
 }
 
+func (x *Change) GetExpired() Change_Idle {
+	if x != nil {
+		return x.Expired
+	}
+	return Change_NOT_IDLE
+}
+
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a certificate: "nyc/", "nyc/billing/", the key space "subscribers.", "*/radios/" in every home, or "" for all.
@@ -3819,7 +3970,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3982,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3995,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -3892,7 +4043,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4055,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4068,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FeedResponse) GetBatches() []*FeedBatch {
@@ -3949,14 +4100,18 @@ type FeedBatch struct {
 	// For PROGRESS: records whose pool or bundle has changed with no change of owner, without their values.
 	Relabelled []*Record `protobuf:"bytes,11,rep,name=relabelled,proto3" json:"relabelled,omitempty"`
 	// For STATUS: the call has sent every write that was acknowledged before it began, though homes may be behind again.
-	CaughtUp      bool `protobuf:"varint,12,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,12,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// For a backup's CHANGES: the Unix time by the clock of the cell's leader. A relabelling has none, nor has a change from before format 8.
+	AtMs int64 `protobuf:"varint,20,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Only in a backup's file of changes: the Unix time at which the command received it.
+	ReceivedMs    int64 `protobuf:"varint,21,opt,name=received_ms,json=receivedMs,proto3" json:"received_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3968,7 +4123,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +4136,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FeedBatch) GetKind() FeedBatch_Kind {
@@ -4068,6 +4223,20 @@ func (x *FeedBatch) GetCaughtUp() bool {
 	return false
 }
 
+func (x *FeedBatch) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *FeedBatch) GetReceivedMs() int64 {
+	if x != nil {
+		return x.ReceivedMs
+	}
+	return 0
+}
+
 // Heritage is what a restore needs to know of a record, beyond what its readers see. Both are as in BackupRecord.
 type Heritage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4079,7 +4248,7 @@ type Heritage struct {
 
 func (x *Heritage) Reset() {
 	*x = Heritage{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4260,7 @@ func (x *Heritage) String() string {
 func (*Heritage) ProtoMessage() {}
 
 func (x *Heritage) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4273,7 @@ func (x *Heritage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heritage.ProtoReflect.Descriptor instead.
 func (*Heritage) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Heritage) GetOrigin() string {
@@ -4130,7 +4299,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4311,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4324,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LocateRequest) GetKey() string {
@@ -4177,7 +4346,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4189,7 +4358,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4371,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LocateResponse) GetCell() string {
@@ -4237,7 +4406,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4418,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4431,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -4287,7 +4456,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4468,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4481,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -4348,7 +4517,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4529,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4542,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -4458,7 +4627,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4639,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4652,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -4510,7 +4679,7 @@ type Creation_Mate struct {
 
 func (x *Creation_Mate) Reset() {
 	*x = Creation_Mate{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4691,7 @@ func (x *Creation_Mate) String() string {
 func (*Creation_Mate) ProtoMessage() {}
 
 func (x *Creation_Mate) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,13 +4905,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	" \x01(\x04R\tkeepFence\x12\x1d\n" +
 	"\n" +
 	"recall_for\x18\v \x01(\x06R\trecallFor\x12!\n" +
-	"\fshares_lease\x18\f \x01(\bR\vsharesLease\"\x86\x02\n" +
+	"\fshares_lease\x18\f \x01(\bR\vsharesLease\"\xb2\x02\n" +
 	"\bCreation\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
 	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x12D\n" +
 	"\n" +
 	"capacities\x18\x03 \x03(\v2$.kestrel.v1.Creation.CapacitiesEntryR\n" +
-	"capacities\x1a.\n" +
+	"capacities\x12*\n" +
+	"\x06expiry\x18\x04 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x1a.\n" +
 	"\x04Mate\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x1a=\n" +
@@ -4782,13 +4952,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x15PrepareHandoffRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"\x18\n" +
-	"\x16PrepareHandoffResponse\"\x8f\x01\n" +
+	"\x16PrepareHandoffResponse\"\xbb\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12.\n" +
-	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
+	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12*\n" +
+	"\x06expiry\x18\x05 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiryB\x13\n" +
 	"\x11_expected_version\"'\n" +
 	"\vPutResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"|\n" +
@@ -4797,7 +4968,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
 	"\x11_expected_version\"\x10\n" +
-	"\x0eDeleteResponse\"\xd7\x01\n" +
+	"\x0eDeleteResponse\"\x83\x02\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -4805,8 +4976,12 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\x12.\n" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
-	"\x11_expected_version\"\xb4\x01\n" +
+	"\x05after\x18\a \x01(\x04R\x05after\x12*\n" +
+	"\x06expiry\x18\b \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiryB\x13\n" +
+	"\x11_expected_version\"^\n" +
+	"\x06Expiry\x12'\n" +
+	"\x0funowned_seconds\x18\x01 \x01(\rR\x0eunownedSeconds\x12+\n" +
+	"\x11unwritten_seconds\x18\x02 \x01(\rR\x10unwrittenSeconds\"\xb4\x01\n" +
 	"\fBatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.kestrel.v1.MutationR\tmutations\x12\x1d\n" +
@@ -4845,7 +5020,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x0ereturned_fence\x18\b \x01(\x04R\rreturnedFence\x12$\n" +
 	"\x0ebeat_period_us\x18\x0e \x01(\rR\fbeatPeriodUs\x12\x1c\n" +
 	"\n" +
-	"beat_in_us\x18\x0f \x01(\rR\bbeatInUs\"\xb8\x01\n" +
+	"beat_in_us\x18\x0f \x01(\rR\bbeatInUs\"\xe4\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4854,7 +5029,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
-	"\x05queue\x18\b \x03(\tR\x05queue\"=\n" +
+	"\x05queue\x18\b \x03(\tR\x05queue\x12*\n" +
+	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\"=\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
@@ -4892,7 +5068,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x12.kestrel.v1.ChangeR\achanges\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
 	"\vincarnation\x18\x03 \x01(\rH\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\xf7\x01\n" +
+	"\f_incarnation\"\xdc\x02\n" +
 	"\x06Change\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.kestrel.v1.Change.KindR\x04kind\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12*\n" +
@@ -4900,12 +5076,17 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"relabelled\x18\x04 \x01(\bR\n" +
 	"relabelled\x120\n" +
-	"\bheritage\x18\x05 \x01(\v2\x14.kestrel.v1.HeritageR\bheritage\"&\n" +
+	"\bheritage\x18\x05 \x01(\v2\x14.kestrel.v1.HeritageR\bheritage\x121\n" +
+	"\aexpired\x18\x14 \x01(\x0e2\x17.kestrel.v1.Change.IdleR\aexpired\"&\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xfd\x01\n" +
+	"\x05OWNER\x10\x02\"0\n" +
+	"\x04Idle\x12\f\n" +
+	"\bNOT_IDLE\x10\x00\x12\v\n" +
+	"\aUNOWNED\x10\x01\x12\r\n" +
+	"\tUNWRITTEN\x10\x02\"\xfd\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12;\n" +
 	"\x06cursor\x18\x02 \x03(\v2#.kestrel.v1.FeedRequest.CursorEntryR\x06cursor\x12\x19\n" +
@@ -4917,7 +5098,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
 	"\fFeedResponse\x12/\n" +
-	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\xdb\x03\n" +
+	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\x91\x04\n" +
 	"\tFeedBatch\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.kestrel.v1.FeedBatch.KindR\x04kind\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1a\n" +
@@ -4933,7 +5114,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"relabelled\x18\v \x03(\v2\x12.kestrel.v1.RecordR\n" +
 	"relabelled\x12\x1b\n" +
-	"\tcaught_up\x18\f \x01(\bR\bcaughtUp\"G\n" +
+	"\tcaught_up\x18\f \x01(\bR\bcaughtUp\x12\x13\n" +
+	"\x05at_ms\x18\x14 \x01(\x03R\x04atMs\x12\x1f\n" +
+	"\vreceived_ms\x18\x15 \x01(\x03R\n" +
+	"receivedMs\"G\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGES\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01\x12\n" +
@@ -5007,152 +5191,159 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_ownership_proto_rawDescData
 }
 
-var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
 	(Change_Kind)(0),               // 2: kestrel.v1.Change.Kind
-	(FeedBatch_Kind)(0),            // 3: kestrel.v1.FeedBatch.Kind
-	(*Failure)(nil),                // 4: kestrel.v1.Failure
-	(*Cursor)(nil),                 // 5: kestrel.v1.Cursor
-	(*OpenSessionRequest)(nil),     // 6: kestrel.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),    // 7: kestrel.v1.OpenSessionResponse
-	(*RenewRequest)(nil),           // 8: kestrel.v1.RenewRequest
-	(*RenewResponse)(nil),          // 9: kestrel.v1.RenewResponse
-	(*Confirmation)(nil),           // 10: kestrel.v1.Confirmation
-	(*EventsRequest)(nil),          // 11: kestrel.v1.EventsRequest
-	(*EventsResponse)(nil),         // 12: kestrel.v1.EventsResponse
-	(*SessionEvent)(nil),           // 13: kestrel.v1.SessionEvent
-	(*Grant)(nil),                  // 14: kestrel.v1.Grant
-	(*CloseSessionRequest)(nil),    // 15: kestrel.v1.CloseSessionRequest
-	(*CloseSessionResponse)(nil),   // 16: kestrel.v1.CloseSessionResponse
-	(*AcquireRequest)(nil),         // 17: kestrel.v1.AcquireRequest
-	(*Creation)(nil),               // 18: kestrel.v1.Creation
-	(*AcquireResponse)(nil),        // 19: kestrel.v1.AcquireResponse
-	(*CancelRequest)(nil),          // 20: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),         // 21: kestrel.v1.CancelResponse
-	(*ReleaseRequest)(nil),         // 22: kestrel.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 23: kestrel.v1.ReleaseResponse
-	(*PrepareHandoffRequest)(nil),  // 24: kestrel.v1.PrepareHandoffRequest
-	(*PrepareHandoffResponse)(nil), // 25: kestrel.v1.PrepareHandoffResponse
-	(*PutRequest)(nil),             // 26: kestrel.v1.PutRequest
-	(*PutResponse)(nil),            // 27: kestrel.v1.PutResponse
-	(*DeleteRequest)(nil),          // 28: kestrel.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 29: kestrel.v1.DeleteResponse
-	(*Mutation)(nil),               // 30: kestrel.v1.Mutation
-	(*BatchRequest)(nil),           // 31: kestrel.v1.BatchRequest
-	(*BatchResponse)(nil),          // 32: kestrel.v1.BatchResponse
-	(*OperateRequest)(nil),         // 33: kestrel.v1.OperateRequest
-	(*Operation)(nil),              // 34: kestrel.v1.Operation
-	(*OperateResponse)(nil),        // 35: kestrel.v1.OperateResponse
-	(*OperationResult)(nil),        // 36: kestrel.v1.OperationResult
-	(*Record)(nil),                 // 37: kestrel.v1.Record
-	(*GetRequest)(nil),             // 38: kestrel.v1.GetRequest
-	(*GetResponse)(nil),            // 39: kestrel.v1.GetResponse
-	(*ListRequest)(nil),            // 40: kestrel.v1.ListRequest
-	(*ReadPoint)(nil),              // 41: kestrel.v1.ReadPoint
-	(*ListResponse)(nil),           // 42: kestrel.v1.ListResponse
-	(*WatchRequest)(nil),           // 43: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),          // 44: kestrel.v1.WatchResponse
-	(*Change)(nil),                 // 45: kestrel.v1.Change
-	(*FeedRequest)(nil),            // 46: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),           // 47: kestrel.v1.FeedResponse
-	(*FeedBatch)(nil),              // 48: kestrel.v1.FeedBatch
-	(*Heritage)(nil),               // 49: kestrel.v1.Heritage
-	(*LocateRequest)(nil),          // 50: kestrel.v1.LocateRequest
-	(*LocateResponse)(nil),         // 51: kestrel.v1.LocateResponse
-	(*RevokeRequest)(nil),          // 52: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 53: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),           // 54: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),          // 55: kestrel.v1.DrainResponse
-	(*Creation_Mate)(nil),          // 56: kestrel.v1.Creation.Mate
-	nil,                            // 57: kestrel.v1.Creation.CapacitiesEntry
-	nil,                            // 58: kestrel.v1.FeedRequest.CursorEntry
+	(Change_Idle)(0),               // 3: kestrel.v1.Change.Idle
+	(FeedBatch_Kind)(0),            // 4: kestrel.v1.FeedBatch.Kind
+	(*Failure)(nil),                // 5: kestrel.v1.Failure
+	(*Cursor)(nil),                 // 6: kestrel.v1.Cursor
+	(*OpenSessionRequest)(nil),     // 7: kestrel.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),    // 8: kestrel.v1.OpenSessionResponse
+	(*RenewRequest)(nil),           // 9: kestrel.v1.RenewRequest
+	(*RenewResponse)(nil),          // 10: kestrel.v1.RenewResponse
+	(*Confirmation)(nil),           // 11: kestrel.v1.Confirmation
+	(*EventsRequest)(nil),          // 12: kestrel.v1.EventsRequest
+	(*EventsResponse)(nil),         // 13: kestrel.v1.EventsResponse
+	(*SessionEvent)(nil),           // 14: kestrel.v1.SessionEvent
+	(*Grant)(nil),                  // 15: kestrel.v1.Grant
+	(*CloseSessionRequest)(nil),    // 16: kestrel.v1.CloseSessionRequest
+	(*CloseSessionResponse)(nil),   // 17: kestrel.v1.CloseSessionResponse
+	(*AcquireRequest)(nil),         // 18: kestrel.v1.AcquireRequest
+	(*Creation)(nil),               // 19: kestrel.v1.Creation
+	(*AcquireResponse)(nil),        // 20: kestrel.v1.AcquireResponse
+	(*CancelRequest)(nil),          // 21: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),         // 22: kestrel.v1.CancelResponse
+	(*ReleaseRequest)(nil),         // 23: kestrel.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 24: kestrel.v1.ReleaseResponse
+	(*PrepareHandoffRequest)(nil),  // 25: kestrel.v1.PrepareHandoffRequest
+	(*PrepareHandoffResponse)(nil), // 26: kestrel.v1.PrepareHandoffResponse
+	(*PutRequest)(nil),             // 27: kestrel.v1.PutRequest
+	(*PutResponse)(nil),            // 28: kestrel.v1.PutResponse
+	(*DeleteRequest)(nil),          // 29: kestrel.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 30: kestrel.v1.DeleteResponse
+	(*Mutation)(nil),               // 31: kestrel.v1.Mutation
+	(*Expiry)(nil),                 // 32: kestrel.v1.Expiry
+	(*BatchRequest)(nil),           // 33: kestrel.v1.BatchRequest
+	(*BatchResponse)(nil),          // 34: kestrel.v1.BatchResponse
+	(*OperateRequest)(nil),         // 35: kestrel.v1.OperateRequest
+	(*Operation)(nil),              // 36: kestrel.v1.Operation
+	(*OperateResponse)(nil),        // 37: kestrel.v1.OperateResponse
+	(*OperationResult)(nil),        // 38: kestrel.v1.OperationResult
+	(*Record)(nil),                 // 39: kestrel.v1.Record
+	(*GetRequest)(nil),             // 40: kestrel.v1.GetRequest
+	(*GetResponse)(nil),            // 41: kestrel.v1.GetResponse
+	(*ListRequest)(nil),            // 42: kestrel.v1.ListRequest
+	(*ReadPoint)(nil),              // 43: kestrel.v1.ReadPoint
+	(*ListResponse)(nil),           // 44: kestrel.v1.ListResponse
+	(*WatchRequest)(nil),           // 45: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),          // 46: kestrel.v1.WatchResponse
+	(*Change)(nil),                 // 47: kestrel.v1.Change
+	(*FeedRequest)(nil),            // 48: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),           // 49: kestrel.v1.FeedResponse
+	(*FeedBatch)(nil),              // 50: kestrel.v1.FeedBatch
+	(*Heritage)(nil),               // 51: kestrel.v1.Heritage
+	(*LocateRequest)(nil),          // 52: kestrel.v1.LocateRequest
+	(*LocateResponse)(nil),         // 53: kestrel.v1.LocateResponse
+	(*RevokeRequest)(nil),          // 54: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 55: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 56: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 57: kestrel.v1.DrainResponse
+	(*Creation_Mate)(nil),          // 58: kestrel.v1.Creation.Mate
+	nil,                            // 59: kestrel.v1.Creation.CapacitiesEntry
+	nil,                            // 60: kestrel.v1.FeedRequest.CursorEntry
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
-	5,  // 1: kestrel.v1.OpenSessionRequest.cursors:type_name -> kestrel.v1.Cursor
-	10, // 2: kestrel.v1.RenewResponse.confirmations:type_name -> kestrel.v1.Confirmation
-	5,  // 3: kestrel.v1.EventsResponse.cursor:type_name -> kestrel.v1.Cursor
-	13, // 4: kestrel.v1.EventsResponse.events:type_name -> kestrel.v1.SessionEvent
+	6,  // 1: kestrel.v1.OpenSessionRequest.cursors:type_name -> kestrel.v1.Cursor
+	11, // 2: kestrel.v1.RenewResponse.confirmations:type_name -> kestrel.v1.Confirmation
+	6,  // 3: kestrel.v1.EventsResponse.cursor:type_name -> kestrel.v1.Cursor
+	14, // 4: kestrel.v1.EventsResponse.events:type_name -> kestrel.v1.SessionEvent
 	1,  // 5: kestrel.v1.SessionEvent.kind:type_name -> kestrel.v1.SessionEvent.Kind
-	14, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
-	18, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
-	56, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
-	57, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
-	14, // 10: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
-	5,  // 11: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
-	30, // 12: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
-	34, // 13: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
-	31, // 14: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
-	17, // 15: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
-	20, // 16: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
-	22, // 17: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
-	38, // 18: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
-	36, // 19: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
-	4,  // 20: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
-	19, // 21: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
-	37, // 22: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
-	37, // 23: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
-	41, // 24: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
-	41, // 25: kestrel.v1.ReadPoint.others:type_name -> kestrel.v1.ReadPoint
-	37, // 26: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	41, // 27: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
-	45, // 28: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
-	2,  // 29: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	37, // 30: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	49, // 31: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
-	58, // 32: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
-	48, // 33: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
-	3,  // 34: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
-	45, // 35: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
-	37, // 36: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
-	6,  // 37: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	8,  // 38: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	8,  // 39: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	11, // 40: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	15, // 41: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	17, // 42: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	20, // 43: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	22, // 44: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	24, // 45: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	26, // 46: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	28, // 47: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	31, // 48: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	33, // 49: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	38, // 50: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	40, // 51: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	43, // 52: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	46, // 53: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	50, // 54: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	52, // 55: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	54, // 56: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	7,  // 57: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	9,  // 58: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	9,  // 59: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	12, // 60: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	16, // 61: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	19, // 62: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	21, // 63: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	23, // 64: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	25, // 65: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	27, // 66: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	29, // 67: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	32, // 68: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	35, // 69: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	39, // 70: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	42, // 71: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	44, // 72: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	47, // 73: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	51, // 74: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	53, // 75: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	55, // 76: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	57, // [57:77] is the sub-list for method output_type
-	37, // [37:57] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	15, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
+	19, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
+	58, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
+	59, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
+	32, // 10: kestrel.v1.Creation.expiry:type_name -> kestrel.v1.Expiry
+	15, // 11: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
+	6,  // 12: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
+	32, // 13: kestrel.v1.PutRequest.expiry:type_name -> kestrel.v1.Expiry
+	32, // 14: kestrel.v1.Mutation.expiry:type_name -> kestrel.v1.Expiry
+	31, // 15: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
+	36, // 16: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
+	33, // 17: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
+	18, // 18: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
+	21, // 19: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
+	23, // 20: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
+	40, // 21: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
+	38, // 22: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
+	5,  // 23: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
+	20, // 24: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
+	39, // 25: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
+	32, // 26: kestrel.v1.Record.expiry:type_name -> kestrel.v1.Expiry
+	39, // 27: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
+	43, // 28: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
+	43, // 29: kestrel.v1.ReadPoint.others:type_name -> kestrel.v1.ReadPoint
+	39, // 30: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	43, // 31: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	47, // 32: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	2,  // 33: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
+	39, // 34: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	51, // 35: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
+	3,  // 36: kestrel.v1.Change.expired:type_name -> kestrel.v1.Change.Idle
+	60, // 37: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	50, // 38: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
+	4,  // 39: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
+	47, // 40: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
+	39, // 41: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
+	7,  // 42: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	9,  // 43: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	9,  // 44: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	12, // 45: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	16, // 46: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	18, // 47: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	21, // 48: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	23, // 49: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	25, // 50: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	27, // 51: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	29, // 52: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	33, // 53: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	35, // 54: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	40, // 55: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	42, // 56: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	45, // 57: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	48, // 58: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	52, // 59: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	54, // 60: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	56, // 61: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	8,  // 62: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	10, // 63: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	10, // 64: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	13, // 65: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	17, // 66: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	20, // 67: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	22, // 68: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	24, // 69: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	26, // 70: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	28, // 71: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	30, // 72: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	34, // 73: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	37, // 74: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	41, // 75: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	44, // 76: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	46, // 77: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	49, // 78: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	53, // 79: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	55, // 80: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	57, // 81: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	62, // [62:82] is the sub-list for method output_type
+	42, // [42:62] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -5165,22 +5356,22 @@ func file_kestrel_v1_ownership_proto_init() {
 	file_kestrel_v1_ownership_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[24].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[26].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[30].OneofWrappers = []any{
+	file_kestrel_v1_ownership_proto_msgTypes[31].OneofWrappers = []any{
 		(*Operation_Batch)(nil),
 		(*Operation_Acquire)(nil),
 		(*Operation_Cancel)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_kestrel_v1_ownership_proto_msgTypes[39].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[40].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   55,
+			NumEnums:      5,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -70,7 +70,7 @@ func saveBackup(ctx context.Context, c *connection, path string, request *kestre
 		frame, err := stream.Recv()
 		if summary = frame.GetSummary(); summary != nil {
 			// Without it a restore could not tell a first restore from a lost ledger. The backup is worth having even so.
-			summary.WithLedger = true
+			summary.WithLedger, summary.FinishedMs = true, time.Now().UnixMilli()+1
 			if err := backupfile.NoteBackup(ledgerBeside(path), backup.Generation(summary.Fence), summary); err != nil {
 				summary.Warnings = append(summary.Warnings, "the ledger beside the backup could not be written: "+err.Error())
 			}

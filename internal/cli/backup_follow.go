@@ -110,7 +110,10 @@ func saveChanges(ctx context.Context, c *connection, changes *backupfile.Changes
 		}
 		if batch.Kind == client.FeedStatus {
 			status.received(batch, len(cursor))
-		} else if err := changes.Append(batch.Message()); err != nil {
+			continue
+		}
+		batch.Message().ReceivedMs = time.Now().UnixMilli() + 1
+		if err := changes.Append(batch.Message()); err != nil {
 			return err
 		}
 		cursor.Advance(batch)
@@ -120,6 +123,9 @@ func saveChanges(ctx context.Context, c *connection, changes *backupfile.Changes
 
 // openWithChanges is openBackup, but applies the changes that were saved beside the backup.
 func openWithChanges(path string, options *restoreOptions) (*backupfile.File, error) {
+	if !options.until.IsZero() {
+		return openMoment(path, backupfile.Moment{At: options.until.Time})
+	}
 	base, err := openBackup(path)
 	if err != nil || !base.Summary.WithChanges || options.withoutChanges {
 		return base, err

@@ -26,6 +26,7 @@ type restoreOptions struct {
 	generation     uint32
 	region, ledger string
 	homes          []string
+	until          timeFlag
 	dryRun         bool
 	newLedger      bool
 	withoutChanges bool
@@ -66,7 +67,8 @@ records: 1 for the first restore, and one more for each after it, from whichever
 	flags.BoolVar(&options.withoutChanges, "without-changes", false, "leave out what backup --follow has saved since FILE was taken")
 	flags.BoolVar(&options.partialChanges, "partial-changes", false, "if what backup --follow has saved is damaged or cut short, restore it up to there")
 	flags.BoolVar(&options.skipSpaceCheck, "skip-space-check", false, "begin even if the backup seems too large for the disks")
-	command.MarkFlagsMutuallyExclusive("without-changes", "partial-changes")
+	flags.Var(&options.until, "until", "restore a followed backup as it was at this moment, such as 2027-01-10T04:40:00Z")
+	command.MarkFlagsMutuallyExclusive("without-changes", "partial-changes", "until")
 	requireFlags(command, "generation")
 	return command
 }

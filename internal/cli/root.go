@@ -95,6 +95,7 @@ func requireFlags(command *cobra.Command, flags ...string) {
 var flagForms = map[string]string{
 	"int":      "a whole number",
 	"uint":     "a whole number of 0 or more",
+	"time":     "a time such as 2027-01-10T04:40:00Z",
 	"float":    "a number",
 	"duration": "a time such as 500ms, 10s or 24h",
 }

@@ -377,7 +377,10 @@ type Command struct {
 	// Replaces SavedCell.quotas if it is newer.
 	Quotas *Quotas `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	// Standbys that need no such page, since they inherit last in any case. They are in order.
-	LastHeirs     []uint64 `protobuf:"fixed64,130,rep,packed,name=last_heirs,json=lastHeirs,proto3" json:"last_heirs,omitempty"`
+	LastHeirs []uint64 `protobuf:"fixed64,130,rep,packed,name=last_heirs,json=lastHeirs,proto3" json:"last_heirs,omitempty"`
+	// Ends the loans up to this number, whose revert has fallen silent.
+	EndLoans      uint64        `protobuf:"varint,400,opt,name=end_loans,json=endLoans,proto3" json:"end_loans,omitempty"`
+	Idle          []*IdleRecord `protobuf:"bytes,401,rep,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +485,20 @@ func (x *Command) GetLastHeirs() []uint64 {
 	return nil
 }
 
+func (x *Command) GetEndLoans() uint64 {
+	if x != nil {
+		return x.EndLoans
+	}
+	return 0
+}
+
+func (x *Command) GetIdle() []*IdleRecord {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same in every attempt. The cell keeps a receipt for each recent ID and
@@ -515,6 +532,7 @@ type Operation struct {
 	//	*Operation_AmendHosts
 	//	*Operation_RetirePool
 	//	*Operation_Follow
+	//	*Operation_Revert
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
@@ -750,6 +768,15 @@ func (x *Operation) GetFollow() string {
 	return ""
 }
 
+func (x *Operation) GetRevert() *Revert {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Revert); ok {
+			return x.Revert
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
@@ -837,6 +864,10 @@ type Operation_Follow struct {
 	Follow string `protobuf:"bytes,140,opt,name=follow,proto3,oneof"`
 }
 
+type Operation_Revert struct {
+	Revert *Revert `protobuf:"bytes,400,opt,name=revert,proto3,oneof"`
+}
+
 func (*Operation_Write) isOperation_Kind() {}
 
 func (*Operation_Acquire) isOperation_Kind() {}
@@ -870,6 +901,8 @@ func (*Operation_AmendHosts) isOperation_Kind() {}
 func (*Operation_RetirePool) isOperation_Kind() {}
 
 func (*Operation_Follow) isOperation_Kind() {}
+
+func (*Operation_Revert) isOperation_Kind() {}
 
 // Write changes records of one home, each at most once, all or none.
 type Write struct {
@@ -931,7 +964,9 @@ type Mutation struct {
 	// It is refused if that one was.
 	Depends bool `protobuf:"varint,8,opt,name=depends,proto3" json:"depends,omitempty"`
 	// That refusal is AFTER_REFUSAL, and so leaves the sequence to an attempt that does not depend.
-	Negotiable    bool `protobuf:"varint,9,opt,name=negotiable,proto3" json:"negotiable,omitempty"`
+	Negotiable bool `protobuf:"varint,9,opt,name=negotiable,proto3" json:"negotiable,omitempty"`
+	// If set, replaces the record's.
+	Expiry        *Expiry `protobuf:"bytes,400,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1062,13 @@ func (x *Mutation) GetNegotiable() bool {
 		return x.Negotiable
 	}
 	return false
+}
+
+func (x *Mutation) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
 }
 
 // Controller describes a session. Only its prefixes change, with its certificate.
@@ -2356,7 +2398,11 @@ type Result struct {
 	// For an acquire that is OVER_QUOTA: what the keys under that quota begin with. Receipts leave it out.
 	QuotaKeys string `protobuf:"bytes,150,opt,name=quota_keys,json=quotaKeys,proto3" json:"quota_keys,omitempty"`
 	// For an attach whose controller has no `own_address`: the one that it had from the topology when it attached.
-	OwnAddress    string `protobuf:"bytes,151,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	OwnAddress string `protobuf:"bytes,151,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	// For a revert.
+	Reverted []*Reverted `protobuf:"bytes,400,rep,name=reverted,proto3" json:"reverted,omitempty"`
+	// As RevertResponse.wait in the API. Receipts leave it out.
+	RevertWaits   bool `protobuf:"varint,401,opt,name=revert_waits,json=revertWaits,proto3" json:"revert_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2578,6 +2624,20 @@ func (x *Result) GetOwnAddress() string {
 		return x.OwnAddress
 	}
 	return ""
+}
+
+func (x *Result) GetReverted() []*Reverted {
+	if x != nil {
+		return x.Reverted
+	}
+	return nil
+}
+
+func (x *Result) GetRevertWaits() bool {
+	if x != nil {
+		return x.RevertWaits
+	}
+	return false
 }
 
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
@@ -4060,6 +4120,7 @@ type Record struct {
 	Queue  []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
 	// Only for a feed.
 	Heritage      *Heritage `protobuf:"bytes,140,opt,name=heritage,proto3" json:"heritage,omitempty"`
+	Expiry        *Expiry   `protobuf:"bytes,400,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4157,6 +4218,13 @@ func (x *Record) GetHeritage() *Heritage {
 	return nil
 }
 
+func (x *Record) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
 // Heritage is what a backup keeps of a record, beyond what its readers see.
 type Heritage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4218,7 +4286,11 @@ type Event struct {
 	// It is of the same batch as the answer's event before it.
 	Joined bool `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Numbers a change of labels alone, which comes as an OWNER with the home's latest revision.
-	Relabelling   *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
+	Relabelling *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
+	// For the first of a batch, if the query is `whole`: the leader's Unix time at its entry. From format 8.
+	AtMs int64 `protobuf:"varint,400,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// For a DELETE that an expiry has caused.
+	Expired       Idle `protobuf:"varint,401,opt,name=expired,proto3,enum=kestrel.wire.Idle" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4286,6 +4358,20 @@ func (x *Event) GetRelabelling() *Relabelling {
 		return x.Relabelling
 	}
 	return nil
+}
+
+func (x *Event) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Event) GetExpired() Idle {
+	if x != nil {
+		return x.Expired
+	}
+	return Idle_NOT_IDLE
 }
 
 // Relabelling is a change to a record's pool, bundle or heritage that came with no event.
@@ -5500,6 +5586,8 @@ type SavedRecord struct {
 	Pending *Pending `protobuf:"bytes,37,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The last change of labels, unless an event has told of it since.
 	Relabelling   *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
+	Loan          *Loan        `protobuf:"bytes,400,opt,name=loan,proto3" json:"loan,omitempty"`
+	Expiry        *Expiry      `protobuf:"bytes,401,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5789,6 +5877,20 @@ func (x *SavedRecord) GetPending() *Pending {
 func (x *SavedRecord) GetRelabelling() *Relabelling {
 	if x != nil {
 		return x.Relabelling
+	}
+	return nil
+}
+
+func (x *SavedRecord) GetLoan() *Loan {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
+func (x *SavedRecord) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -7260,7 +7362,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\"\xc8\x03\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\x1a\x11wire/expiry.proto\x1a\x11wire/revert.proto\"\x95\x04\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -7274,8 +7376,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x12\x1e\n" +
 	"\n" +
-	"last_heirs\x18\x82\x01 \x03(\x06R\tlastHeirsJ\x04\b\t\x10\n" +
-	"\"\x90\b\n" +
+	"last_heirs\x18\x82\x01 \x03(\x06R\tlastHeirs\x12\x1c\n" +
+	"\tend_loans\x18\x90\x03 \x01(\x04R\bendLoans\x12-\n" +
+	"\x04idle\x18\x91\x03 \x03(\v2\x18.kestrel.wire.IdleRecordR\x04idleJ\x04\b\t\x10\n" +
+	"\"\xc1\b\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -7302,12 +7406,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"amendHosts\x12;\n" +
 	"\vretire_pool\x18x \x01(\v2\x18.kestrel.wire.RetirePoolH\x00R\n" +
 	"retirePool\x12\x19\n" +
-	"\x06follow\x18\x8c\x01 \x01(\tH\x00R\x06follow\x12\x18\n" +
+	"\x06follow\x18\x8c\x01 \x01(\tH\x00R\x06follow\x12/\n" +
+	"\x06revert\x18\x90\x03 \x01(\v2\x14.kestrel.wire.RevertH\x00R\x06revert\x12\x18\n" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
 	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
 	"\x05Write\x124\n" +
-	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\x91\x02\n" +
+	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xc0\x02\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -7319,7 +7424,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\adepends\x18\b \x01(\bR\adepends\x12\x1e\n" +
 	"\n" +
 	"negotiable\x18\t \x01(\bR\n" +
-	"negotiableB\x13\n" +
+	"negotiable\x12-\n" +
+	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiryB\x13\n" +
 	"\x11_expected_version\"\x9a\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
@@ -7458,7 +7564,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aRESTORE\x10\x06\x12\a\n" +
 	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xd2\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xab\a\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -7491,7 +7597,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"quota_keys\x18\x96\x01 \x01(\tR\tquotaKeys\x12 \n" +
 	"\vown_address\x18\x97\x01 \x01(\tR\n" +
-	"ownAddress\"\xdb\x03\n" +
+	"ownAddress\x123\n" +
+	"\breverted\x18\x90\x03 \x03(\v2\x16.kestrel.wire.RevertedR\breverted\x12\"\n" +
+	"\frevert_waits\x18\x91\x03 \x01(\bR\vrevertWaits\"\xdb\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7636,7 +7744,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"all_labels\x18\xa1\x01 \x01(\bR\tallLabels\x12+\n" +
 	"\x11lists_later_homes\x18\xaa\x01 \x01(\bR\x0flistsLaterHomes\x12\x1b\n" +
 	"\bunserved\x18\xab\x01 \x03(\rR\bunserved\x12\x19\n" +
-	"\awanting\x18\xbe\x01 \x01(\x04R\awanting\"\xed\x01\n" +
+	"\awanting\x18\xbe\x01 \x01(\x04R\awanting\"\x9c\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7646,16 +7754,19 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
 	"\x05queue\x18\b \x03(\tR\x05queue\x123\n" +
-	"\bheritage\x18\x8c\x01 \x01(\v2\x16.kestrel.wire.HeritageR\bheritage\"4\n" +
+	"\bheritage\x18\x8c\x01 \x01(\v2\x16.kestrel.wire.HeritageR\bheritage\x12-\n" +
+	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\"4\n" +
 	"\bHeritage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\x02 \x01(\x06R\x03lot\"\xfd\x01\n" +
+	"\x03lot\x18\x02 \x01(\x06R\x03lot\"\xc2\x02\n" +
 	"\x05Event\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Event.KindR\x04kind\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
 	"\x06record\x18\x03 \x01(\v2\x14.kestrel.wire.RecordR\x06record\x12\x16\n" +
 	"\x06joined\x18\x04 \x01(\bR\x06joined\x12<\n" +
-	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabelling\"&\n" +
+	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabelling\x12\x14\n" +
+	"\x05at_ms\x18\x90\x03 \x01(\x03R\x04atMs\x12-\n" +
+	"\aexpired\x18\x91\x03 \x01(\x0e2\x12.kestrel.wire.IdleR\aexpired\"&\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -7831,7 +7942,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\xae\t\n" +
+	" \x01(\bR\vsharesLease\"\x86\n" +
+	"\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -7878,7 +7990,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"formerPool\x88\x01\x01\x12.\n" +
 	"\aunheard\x18$ \x01(\v2\x14.kestrel.wire.BeforeR\aunheard\x12/\n" +
 	"\apending\x18% \x01(\v2\x15.kestrel.wire.PendingR\apending\x12<\n" +
-	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabellingB\x0e\n" +
+	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabelling\x12'\n" +
+	"\x04loan\x18\x90\x03 \x01(\v2\x12.kestrel.wire.LoanR\x04loan\x12-\n" +
+	"\x06expiry\x18\x91\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiryB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
 	"\f_former_pool\"q\n" +
 	"\aPending\x121\n" +
@@ -8095,13 +8209,19 @@ var file_wire_cell_proto_goTypes = []any{
 	(*SavedSession_Notice)(nil), // 66: kestrel.wire.SavedSession.Notice
 	(*Shortage)(nil),            // 67: kestrel.wire.Shortage
 	(*Quotas)(nil),              // 68: kestrel.wire.Quotas
-	(*Touch)(nil),               // 69: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 70: kestrel.wire.AmendHosts
-	(*Touched)(nil),             // 71: kestrel.wire.Touched
-	(*hostwire.HostsQuery)(nil), // 72: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 73: kestrel.wire.HostList
-	(*Episode)(nil),             // 74: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 75: kestrel.wire.QuotaUse
+	(*IdleRecord)(nil),          // 69: kestrel.wire.IdleRecord
+	(*Touch)(nil),               // 70: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 71: kestrel.wire.AmendHosts
+	(*Revert)(nil),              // 72: kestrel.wire.Revert
+	(*Expiry)(nil),              // 73: kestrel.wire.Expiry
+	(*Touched)(nil),             // 74: kestrel.wire.Touched
+	(*Reverted)(nil),            // 75: kestrel.wire.Reverted
+	(*hostwire.HostsQuery)(nil), // 76: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 77: kestrel.wire.HostList
+	(Idle)(0),                   // 78: kestrel.wire.Idle
+	(*Episode)(nil),             // 79: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 80: kestrel.wire.QuotaUse
+	(*Loan)(nil),                // 81: kestrel.wire.Loan
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,   // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -8111,107 +8231,115 @@ var file_wire_cell_proto_depIdxs = []int32{
 	49,  // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
 	67,  // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
 	68,  // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
-	7,   // 7: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
-	10,  // 8: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
-	12,  // 9: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
-	13,  // 10: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
-	14,  // 11: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
-	15,  // 12: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
-	16,  // 13: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
-	17,  // 14: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	20,  // 15: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	22,  // 16: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	21,  // 17: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
-	11,  // 18: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
-	19,  // 19: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	69,  // 20: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	70,  // 21: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
-	18,  // 22: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
-	8,   // 23: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,   // 24: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,   // 25: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	58,  // 26: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
-	9,   // 27: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17,  // 28: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,   // 29: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	44,  // 30: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	24,  // 31: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,   // 32: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	25,  // 33: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	43,  // 34: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	43,  // 35: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	25,  // 36: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	71,  // 37: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	2,   // 38: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	27,  // 39: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	28,  // 40: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	29,  // 41: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	35,  // 42: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	36,  // 43: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	72,  // 44: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	30,  // 45: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
-	29,  // 46: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
-	29,  // 47: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
-	37,  // 48: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
-	17,  // 49: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,   // 50: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	43,  // 51: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	38,  // 52: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	25,  // 53: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	40,  // 54: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	42,  // 55: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	44,  // 56: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	73,  // 57: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	37,  // 58: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
-	39,  // 59: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
-	3,   // 60: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	38,  // 61: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	41,  // 62: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
-	17,  // 63: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	24,  // 64: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	43,  // 65: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	62,  // 66: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	61,  // 67: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	74,  // 68: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	60,  // 69: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	75,  // 70: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,   // 71: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	34,  // 72: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
-	51,  // 73: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	46,  // 74: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	45,  // 75: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	47,  // 76: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	73,  // 77: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	34,  // 78: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
-	9,   // 79: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	65,  // 80: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,   // 81: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	50,  // 82: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	50,  // 83: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	54,  // 84: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	54,  // 85: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
-	52,  // 86: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
-	41,  // 87: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
-	53,  // 88: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
-	53,  // 89: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
-	9,   // 90: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	66,  // 91: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	67,  // 92: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17,  // 93: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17,  // 94: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	68,  // 95: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	50,  // 96: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
-	59,  // 97: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,   // 98: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	64,  // 99: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	63,  // 100: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	59,  // 101: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25,  // 102: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	69,  // 7: kestrel.wire.Command.idle:type_name -> kestrel.wire.IdleRecord
+	7,   // 8: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
+	10,  // 9: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
+	12,  // 10: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
+	13,  // 11: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
+	14,  // 12: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
+	15,  // 13: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
+	16,  // 14: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
+	17,  // 15: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
+	20,  // 16: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	22,  // 17: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	21,  // 18: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	11,  // 19: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
+	19,  // 20: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
+	70,  // 21: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	71,  // 22: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	18,  // 23: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
+	72,  // 24: kestrel.wire.Operation.revert:type_name -> kestrel.wire.Revert
+	8,   // 25: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	73,  // 26: kestrel.wire.Mutation.expiry:type_name -> kestrel.wire.Expiry
+	9,   // 27: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,   // 28: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	58,  // 29: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
+	9,   // 30: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17,  // 31: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,   // 32: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	44,  // 33: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	24,  // 34: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,   // 35: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	25,  // 36: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	43,  // 37: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	43,  // 38: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	25,  // 39: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	74,  // 40: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	75,  // 41: kestrel.wire.Result.reverted:type_name -> kestrel.wire.Reverted
+	2,   // 42: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	27,  // 43: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	28,  // 44: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	29,  // 45: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	35,  // 46: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	36,  // 47: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	76,  // 48: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	30,  // 49: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
+	29,  // 50: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
+	29,  // 51: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
+	37,  // 52: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
+	17,  // 53: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,   // 54: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	43,  // 55: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	38,  // 56: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	25,  // 57: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	40,  // 58: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	42,  // 59: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	44,  // 60: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	77,  // 61: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	37,  // 62: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
+	39,  // 63: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
+	73,  // 64: kestrel.wire.Record.expiry:type_name -> kestrel.wire.Expiry
+	3,   // 65: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	38,  // 66: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	41,  // 67: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
+	78,  // 68: kestrel.wire.Event.expired:type_name -> kestrel.wire.Idle
+	17,  // 69: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24,  // 70: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	43,  // 71: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	62,  // 72: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	61,  // 73: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	79,  // 74: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	60,  // 75: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	80,  // 76: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,   // 77: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	34,  // 78: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
+	51,  // 79: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	46,  // 80: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	45,  // 81: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	47,  // 82: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	77,  // 83: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	34,  // 84: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
+	9,   // 85: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	65,  // 86: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,   // 87: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	50,  // 88: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	50,  // 89: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	54,  // 90: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	54,  // 91: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	52,  // 92: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
+	41,  // 93: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
+	81,  // 94: kestrel.wire.SavedRecord.loan:type_name -> kestrel.wire.Loan
+	73,  // 95: kestrel.wire.SavedRecord.expiry:type_name -> kestrel.wire.Expiry
+	53,  // 96: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
+	53,  // 97: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
+	9,   // 98: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	66,  // 99: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	67,  // 100: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17,  // 101: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17,  // 102: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	68,  // 103: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	50,  // 104: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
+	59,  // 105: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,   // 106: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	64,  // 107: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	63,  // 108: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	59,  // 109: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25,  // 110: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -8223,6 +8351,8 @@ func file_wire_cell_proto_init() {
 	file_wire_history_proto_init()
 	file_wire_group_proto_init()
 	file_wire_quota_proto_init()
+	file_wire_expiry_proto_init()
+	file_wire_revert_proto_init()
 	file_wire_cell_proto_msgTypes[1].OneofWrappers = []any{
 		(*Operation_Write)(nil),
 		(*Operation_Acquire)(nil),
@@ -8241,6 +8371,7 @@ func file_wire_cell_proto_init() {
 		(*Operation_AmendHosts)(nil),
 		(*Operation_RetirePool)(nil),
 		(*Operation_Follow)(nil),
+		(*Operation_Revert)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}

@@ -56,3 +56,15 @@ func (s *BackupServer) OpenHome(ctx context.Context, request *kestrelv1.OpenHome
 		return &kestrelv1.OpenHomeResponse{}, s.Keeper.OpenHome(ctx, request.Home)
 	})
 }
+
+// PlanRevert implements kestrelv1.BackupServer.
+func (s *BackupServer) PlanRevert(ctx context.Context, request *kestrelv1.PlanRevertRequest) (*kestrelv1.PlanRevertResponse, error) {
+	return serve(ctx, func(ctx context.Context) (*kestrelv1.PlanRevertResponse, error) {
+		return s.Keeper.PlanRevert(ctx, request)
+	})
+}
+
+// Revert implements kestrelv1.BackupServer.
+func (s *BackupServer) Revert(ctx context.Context, request *kestrelv1.RevertRequest) (*kestrelv1.RevertResponse, error) {
+	return serve(ctx, func(ctx context.Context) (*kestrelv1.RevertResponse, error) { return s.Keeper.Revert(ctx, request) })
+}

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/apiwire"
 	"example.com/kestrel/internal/wire/hostwire"
 )
 
@@ -153,6 +154,7 @@ func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePage
 		page.Fence = max(page.Fence, r.Fence)
 		page.Records = append(page.Records, &wire.SavedRecord{
 			Key: r.Key, Value: r.Value, Version: r.Version, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Origin: r.Origin, LastOwner: r.Lot,
+			Expiry: apiwire.Expiry(r.Expiry),
 		})
 	}
 	state, err := k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: page})

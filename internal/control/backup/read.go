@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/apiwire"
 )
 
 const (
@@ -245,6 +246,7 @@ func (r *reading) copyHome(records, values, hosts lease.Cursor, home string) (co
 		}
 		record := &kestrelv1.BackupRecord{
 			Key: saved.Key, Value: saved.Value, Version: saved.Version, Fence: saved.Fence, Bundle: saved.Bundle, Pool: saved.Pool, Origin: saved.Origin,
+			Expiry: apiwire.PublicExpiry(saved.Expiry),
 		}
 		if saved.Bundle != "" {
 			record.Lot = lease.Lot(lease.SessionID(cmp.Or(saved.Owner.GetSession(), saved.LastOwner)))

@@ -170,7 +170,7 @@ func ResumeChanges(path string, source uint64) (_ *Changes, cursor map[string]st
 		}
 	}()
 	cursor = map[string]string{}
-	s, err := scanChanges(file, source, func(batch *kestrelv1.FeedBatch, _ int64) { cursor[batch.Home] = batch.Position })
+	s, err := scanChanges(file, source, func(batch *kestrelv1.FeedBatch, _ scanned) { cursor[batch.Home] = batch.Position })
 	if err := cmp.Or(err, s.damage); err != nil {
 		return nil, nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,6 +47,13 @@ type merger struct {
 	summary *kestrelv1.BackupSummary
 	patches map[string]*patch
 	emit    func(*kestrelv1.BackupFrame) bool
+	// cut has the homes whose batches have passed the moment. undated names one of which that cannot be told.
+	moment  Moment
+	cut     map[string]bool
+	undated string
+	// puts has the records of the batch that was read last, which lies at putsAt.
+	puts   map[string]*kestrelv1.Record
+	putsAt int64
 
 	// The rest is about the home that is being written. keys are those of its patch that have yet to be.
 	patch     *patch
@@ -58,7 +64,17 @@ type merger struct {
 
 // Merge returns this backup with its changes applied, in a temporary file that has no name, and so outlives no command. A home of
 // the same edition always gets the same pages, so a restore can be resumed. With mayLack, a warning takes the place of ErrPartial.
-func (f *File) Merge(changesPath string, mayLack bool) (merged *File, err error) {
+func (f *File) Merge(changesPath string, mayLack bool) (*File, error) {
+	return f.merge(changesPath, mayLack, Moment{})
+}
+
+// MergeUntil is Merge for the records as they were at a moment. Its error wraps ErrNotCovered if the files cannot tell.
+// Damage to later changes is only a warning.
+func (f *File) MergeUntil(changesPath string, moment Moment) (*File, error) {
+	return f.merge(changesPath, true, moment)
+}
+
+func (f *File) merge(changesPath string, mayLack bool, moment Moment) (merged *File, err error) {
 	file, err := os.CreateTemp("", "kestrel-restore-")
 	if err != nil {
 		return nil, err
@@ -71,25 +87,26 @@ func (f *File) Merge(changesPath string, mayLack bool) (merged *File, err error)
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, err
 	}
-	if err := f.mergeInto(file, changesPath, mayLack); err != nil {
+	if err := f.mergeInto(file, changesPath, mayLack, moment); err != nil {
 		return nil, err
 	}
 	return verify(file)
 }
 
-func (f *File) mergeInto(file *os.File, changesPath string, mayLack bool) error {
+func (f *File) mergeInto(file *os.File, changesPath string, mayLack bool, moment Moment) error {
 	changes, err := os.Open(changesPath)
 	if err != nil {
 		return err
 	}
 	defer changes.Close()
-	m := &merger{changes: changes, summary: proto.CloneOf(f.Summary), patches: map[string]*patch{}}
+	m := &merger{changes: changes, summary: proto.CloneOf(f.Summary), patches: map[string]*patch{}, moment: moment, cut: map[string]bool{}}
+	m.summary.Homes = slices.DeleteFunc(m.summary.Homes, func(home *kestrelv1.BackupHome) bool { return !moment.opens(home.Name) })
 	for _, home := range m.summary.Homes {
 		// Even with no change the pages end elsewhere.
 		home.Edition = 1
 		m.patches[home.Name] = &patch{home: home, records: map[string]*patched{}}
 	}
-	s, err := scanChanges(changes, f.Source, m.apply)
+	s, err := scanChanges(changes, f.Source, m.take)
 	if lack := s.lack(); lack != nil && mayLack {
 		m.summary.Warnings = append(m.summary.Warnings, fmt.Sprintf("%s: %v", changesPath, lack))
 	} else {
@@ -98,7 +115,12 @@ func (f *File) mergeInto(file *os.File, changesPath string, mayLack bool) error 
 	if err != nil {
 		return fmt.Errorf("%s: %w", changesPath, err)
 	}
-	m.summary.TakenAt, m.summary.WithChanges = s.asOf.UTC().Format(time.RFC3339), false
+	if m.summary.TakenAt, m.summary.WithChanges = FormatTime(s.asOf), false; !moment.At.IsZero() {
+		if err := m.checkCovered(s.asOf); err != nil {
+			return errors.Join(err, s.lack())
+		}
+		m.summary.TakenAt = FormatTime(moment.At)
+	}
 	next, stop := iter.Pull(func(emit func(*kestrelv1.BackupFrame) bool) {
 		m.emit = emit
 		err = m.write(f)
@@ -110,12 +132,15 @@ func (f *File) mergeInto(file *os.File, changesPath string, mayLack bool) error 
 	})
 }
 
-func (m *merger) apply(batch *kestrelv1.FeedBatch, offset int64) {
-	p := m.patches[batch.Home]
-	if p == nil {
-		p = &patch{home: &kestrelv1.BackupHome{Name: batch.Home}, records: map[string]*patched{}}
-		m.patches[batch.Home] = p
+func (m *merger) patchOf(home string) *patch {
+	if m.patches[home] == nil {
+		m.patches[home] = &patch{home: &kestrelv1.BackupHome{Name: home}, records: map[string]*patched{}}
 	}
+	return m.patches[home]
+}
+
+func (m *merger) apply(batch *kestrelv1.FeedBatch, offset int64) {
+	p := m.patchOf(batch.Home)
 	p.home.Region = cmp.Or(batch.Region, p.home.Region)
 	records, inSnapshot := p.records, batch.Kind == kestrelv1.FeedBatch_SNAPSHOT || batch.Kind == kestrelv1.FeedBatch_SYNCED
 	if inSnapshot {
@@ -202,6 +227,9 @@ func (m *merger) write(base *File) error {
 }
 
 func (m *merger) mergePage(old *kestrelv1.BackupPage) error {
+	if !m.moment.opens(old.Home) {
+		return nil
+	}
 	if old.After == "" {
 		m.patch, m.page, m.pageBytes = m.patches[old.Home], &kestrelv1.BackupPage{Home: old.Home}, 0
 		m.keys, m.patch.home.Records = slices.Sorted(maps.Keys(m.patch.records)), 0
@@ -255,7 +283,8 @@ func (m *merger) add(record *kestrelv1.BackupRecord) (err error) {
 func (m *merger) changed(old *kestrelv1.BackupRecord, change *patched) (*kestrelv1.BackupRecord, error) {
 	record := &kestrelv1.BackupRecord{Key: old.Key, Version: change.version, Fence: change.fence}
 	if !change.fresh {
-		record.Value, record.Bundle, record.Pool, record.Origin, record.Lot = old.Value, old.Bundle, old.Pool, old.Origin, old.Lot
+		record.Value, record.Expiry = old.Value, old.Expiry
+		record.Bundle, record.Pool, record.Origin, record.Lot = old.Bundle, old.Pool, old.Origin, old.Lot
 	}
 	if l := change.labels; l != nil {
 		record.Bundle, record.Pool, record.Origin, record.Lot = l.Bundle, l.Pool, l.Origin, l.Lot
@@ -263,17 +292,30 @@ func (m *merger) changed(old *kestrelv1.BackupRecord, change *patched) (*kestrel
 	if change.batchAt == 0 {
 		return record, nil
 	}
-	payload, err := readFrame(from(m.changes, change.batchAt))
-	if err != nil {
+	if err := m.readPuts(change.batchAt); err != nil {
 		return nil, err
 	}
+	record.Value, record.Expiry = m.puts[record.Key].GetValue(), m.puts[record.Key].GetExpiry()
+	return record, nil
+}
+
+// readPuts keeps the last batch, since records that follow each other were often written together.
+func (m *merger) readPuts(offset int64) error {
+	if offset == m.putsAt {
+		return nil
+	}
+	payload, err := readFrame(from(m.changes, offset))
+	if err != nil {
+		return err
+	}
 	batch, err := decodeBatch(payload)
+	m.puts, m.putsAt = make(map[string]*kestrelv1.Record, len(batch.GetChanges())), offset
 	for _, put := range batch.GetChanges() {
-		if put.Kind == kestrelv1.Change_PUT && put.Record.GetKey() == record.Key {
-			record.Value = put.Record.Value
+		if put.Kind == kestrelv1.Change_PUT {
+			m.puts[put.Record.GetKey()] = put.Record
 		}
 	}
-	return record, err
+	return err
 }
 
 func (m *merger) makeSpace(bytes int) error {

@@ -43,8 +43,8 @@ func (s scanned) lack() error {
 	return s.damage
 }
 
-// scanChanges visits each batch with its offset, up to the first bad frame.
-func scanChanges(file *os.File, source uint64, visit func(*kestrelv1.FeedBatch, int64)) (scanned, error) {
+// scanChanges visits each batch with what lies before it, up to the first bad frame.
+func scanChanges(file *os.File, source uint64, visit func(*kestrelv1.FeedBatch, scanned)) (scanned, error) {
 	s, err := scanHead(file, source)
 	if err != nil {
 		return s, err
@@ -70,7 +70,7 @@ func scanChanges(file *os.File, source uint64, visit func(*kestrelv1.FeedBatch, 
 			if err != nil {
 				return s, err
 			}
-			visit(batch, s.end)
+			visit(batch, s)
 		}
 		s.end += int64(frameHeaderBytes + len(payload))
 	}

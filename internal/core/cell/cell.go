@@ -24,6 +24,8 @@ type Cell struct {
 	// adoptingQuotas is the same for a change of quotas.
 	adoptingQuotas bool
 	warden
+	loanWatch
+	idleSweep
 	permits
 	scarcity
 }
@@ -44,6 +46,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 		return nil, err
 	}
 	c.Replica = member
+	c.state.RevertWaits = func() bool { return !c.May(&c.revertChore) }
 	// Beyond its founding entry, the log has touches that are about to be dated anew.
 	if member.LastIndex() > 1 {
 		c.register.Doubt()
@@ -56,6 +59,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 func (c *Cell) SetTime(now time.Duration) {
 	c.now = now
 	c.Replica.SetTime(now)
+	c.state.SetTime(now)
 	c.pauseFeeds()
 	c.register.SetTime(now, c.hearsMajority(), c.servesTouches())
 }
@@ -107,6 +111,12 @@ func (c *Cell) advance() time.Duration {
 	if c.Leading() && c.judge() {
 		busy = true
 	}
+	if c.Leading() && c.endLoans() {
+		busy = true
+	}
+	if c.Leading() && c.sweepIdle() {
+		busy = true
+	}
 	if c.Leading() && c.ration() {
 		busy = true
 	}
@@ -120,6 +130,9 @@ func (c *Cell) advance() time.Duration {
 	}
 	if c.prepareBurst() {
 		return c.now
+	}
+	if c.Leading() && !c.sweeping {
+		next = min(next, c.nextSweep())
 	}
 	return min(next, c.judgeAt)
 }

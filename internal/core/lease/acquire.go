@@ -179,11 +179,11 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 		if s.has(createdWithValues) {
 			// A watcher must not see the record before it has its value.
 			s.startLease(r, to, how)
-			s.put(r, m.Value)
+			s.put(r, m)
 			s.emit(wire.Event_OWNER, r, nil)
 		} else {
 			s.grant(r, to, how)
-			s.put(r, m.Value)
+			s.put(r, m)
 		}
 		r.together = how == passed
 		s.join(r)

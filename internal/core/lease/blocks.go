@@ -13,8 +13,13 @@ import (
 // messages made for each write at each replica. Numbers are varints, and text comes after its length.
 //
 //	event: kind and flags | version | fence | key | owner | value | if labelled: bundle | pool | with a heritage: origin | holder
+//	       | with an expiry: its two times | the cause of a delete | if dated: Unix milliseconds
+//
+// Only the first event of a batch is dated. Entries before format 8 leave neither dates nor expiries.
 const (
-	kindMask     = 0x0f
+	kindMask     = 0x03
+	expiryFlag   = 0x04
+	datedFlag    = 0x08
 	joinedFlag   = 0x10
 	labelledFlag = 0x20
 	heritageFlag = 0x40
@@ -55,6 +60,12 @@ func (e *event) appendTo(data []byte) []byte {
 	if e.heritage != nil {
 		flags |= heritageFlag
 	}
+	if e.expiry.set() {
+		flags |= expiryFlag
+	}
+	if e.atMs != 0 && !e.joined {
+		flags |= datedFlag
+	}
 	data = append(data, flags)
 	data = binary.AppendUvarint(data, e.version)
 	data = binary.AppendUvarint(data, uint64(e.fence))
@@ -68,6 +79,12 @@ func (e *event) appendTo(data []byte) []byte {
 	if e.heritage != nil {
 		data = appendText(data, e.heritage.origin)
 		data = binary.AppendUvarint(data, uint64(e.heritage.holder))
+	}
+	if flags&expiryFlag != 0 {
+		data = appendNumbers(data, uint64(e.expiry.unowned), uint64(e.expiry.unwritten), uint64(e.expired))
+	}
+	if flags&datedFlag != 0 {
+		data = binary.AppendUvarint(data, uint64(e.atMs))
 	}
 	return data
 }
@@ -93,6 +110,14 @@ func ReadBlock(block replica.ChangeBlock, query *wire.WatchQuery, maxBytes int) 
 		}
 		if flags&heritageFlag != 0 {
 			e.heritage = &heritage{origin: string(in.text()), holder: SessionID(in.number())}
+		}
+		if flags&expiryFlag != 0 {
+			e.expiry, e.expired = expiry{uint32(in.number()), uint32(in.number())}, uint8(in.number())
+		}
+		if flags&datedFlag != 0 {
+			e.atMs = int64(in.number())
+		} else if e.joined && events.len() > 0 {
+			e.atMs = events.at(events.len() - 1).atMs
 		}
 		events.push(e)
 	}

@@ -22,7 +22,9 @@ const (
 type event struct {
 	kind wire.Event_Kind
 	// joined says that the home's event before this one is of the same write, batch or creation.
-	joined       bool
+	joined bool
+	// expired is a wire.Idle, and says that an expiry has caused a delete.
+	expired      uint8
 	key, owner   string
 	value        []byte
 	version      uint64
@@ -30,6 +32,9 @@ type event struct {
 	bundle, pool string
 	// heritage is set in a followed home's changes of owner.
 	heritage *heritage
+	expiry   expiry
+	// atMs is the leader's Unix time at the entry, or zero.
+	atMs int64
 }
 
 func (e event) size() int { return len(e.value) + eventOverheadBytes }
@@ -43,6 +48,8 @@ type eventLog struct {
 	volume int
 	// inBatch is set while the events of one batch are made, and begun from the first of them on.
 	inBatch, begun bool
+	// expired is set while an expiry deletes a record.
+	expired wire.Idle
 }
 
 // eventRun is some events of one home and one command that follow each other.
@@ -58,7 +65,13 @@ func (log *eventLog) endBatch() { log.inBatch, log.begun = false, false }
 
 func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
-	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence}
+	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence, expiry: r.expiry}
+	if kind == wire.Event_DELETE {
+		e.expired = uint8(log.expired)
+	}
+	if s.has(datedEvents) {
+		e.atMs = s.history.nowMs
+	}
 	e.joined, log.begun = log.begun, log.inBatch
 	if s.label(&e, r); h.Followed {
 		s.chronicle.add(h, &e)
@@ -158,7 +171,11 @@ func eventPage(events *fifo[event], before uint64, query *wire.WatchQuery, maxBy
 		for joined := false; start < end; start++ {
 			answer.Position++
 			if e := events.at(start); strings.HasPrefix(e.key, query.Prefix) {
-				answer.Events = append(answer.Events, &wire.Event{Kind: e.kind, Revision: answer.Position, Joined: joined, Record: e.record(query.Whole)})
+				told := &wire.Event{Kind: e.kind, Revision: answer.Position, Joined: joined, Record: e.record(query.Whole), Expired: wire.Idle(e.expired)}
+				if query.Whole && !joined {
+					told.AtMs = e.atMs
+				}
+				answer.Events = append(answer.Events, told)
 				joined = true
 			}
 		}
@@ -184,7 +201,7 @@ func nextBatch(events *fifo[event], start int, query *wire.WatchQuery) (end, byt
 }
 
 func (e *event) record(whole bool) *wire.Record {
-	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence), Bundle: e.bundle, Pool: e.pool}
+	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence), Bundle: e.bundle, Pool: e.pool, Expiry: e.expiry.describe()}
 	if whole && e.heritage != nil {
 		record.Heritage = e.heritage.describe()
 	}

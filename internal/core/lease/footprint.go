@@ -31,7 +31,8 @@ func (s *State) Use() replica.Use {
 
 func (s *State) recordsMemory() int {
 	store := s.records
-	return s.sizes.keys + s.sizes.bundles + store.len()*recordIndexBytes + store.private*privateBytes + len(store.parkedAcquires)*parkedBytes
+	return s.sizes.keys + s.sizes.bundles + store.len()*recordIndexBytes + store.private*privateBytes + len(store.parkedAcquires)*parkedBytes +
+		len(s.idleTimers.of)*idleTimerBytes
 }
 
 func bundleMemory(label string) int {

@@ -153,4 +153,6 @@ const (
 	provisionalGrants = change(replica.Format080)
 	// A reservation is made only if it fits its host.
 	checkedReservations
+	// An event has the date of its entry.
+	datedEvents
 )

@@ -108,7 +108,7 @@ func (s *State) noteLeaving(r *record) {
 		}
 	case r.next.handed:
 		s.notePlanned(r, wire.Episode_HANDOFF)
-	case !r.recalled:
+	case !r.recalled, r.loan != 0 && r.next.to == c.id && !requested(r):
 	case requested(r) || r.next.to == c.id:
 		s.notePlanned(r, wire.Episode_REQUEST)
 	case c.Draining:

@@ -75,6 +75,8 @@ func homeOf(operation *wire.Operation) (string, error) {
 		return limits.Home(kind.Release.GetKey())
 	case *wire.Operation_Revoke:
 		return limits.Home(kind.Revoke.GetKey())
+	case *wire.Operation_Revert:
+		return limits.Home(kind.Revert.GetHome() + "/-")
 	case *wire.Operation_AmendHosts:
 		return kind.AmendHosts.GetHome(), nil
 	case *wire.Operation_Follow:
@@ -97,6 +99,8 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.release(operation, kind.Release)
 	case *wire.Operation_Revoke:
 		return s.revoke(operation, kind.Revoke)
+	case *wire.Operation_Revert:
+		return s.revert(h, kind.Revert)
 	case *wire.Operation_Attach:
 		return s.offer(operation, kind.Attach)
 	case *wire.Operation_Detach:
@@ -139,6 +143,9 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 	}
 	if drain := operation.GetDrain(); drain.GetController()+drain.GetSite() != "" && result.Code == wire.Code_OK && s.has(lastingDrains) {
 		s.countDrained(drain, result)
+	}
+	if operation.GetRevert() != nil && s.RevertWaits != nil {
+		result.RevertWaits = s.RevertWaits()
 	}
 	if operation.GetRetirePool() != nil {
 		result.Homes = s.movedHomes()

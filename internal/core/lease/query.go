@@ -101,7 +101,7 @@ func (s *State) wrongCell(name string) *wire.Answer {
 
 func (s *State) describe(r *record, withValue bool) *wire.Record {
 	described := &wire.Record{
-		Key: r.key, Version: r.version, Owner: r.listedOwner(), Fence: uint64(r.fence), Bundle: r.bundle, Pool: r.pool,
+		Key: r.key, Version: r.version, Owner: r.listedOwner(), Fence: uint64(r.fence), Bundle: r.bundle, Pool: r.pool, Expiry: r.expiry.describe(),
 	}
 	if withValue {
 		described.Value = s.value(r)

@@ -77,8 +77,14 @@ func (s *State) reindex(r *record, change func()) {
 }
 
 func (s *State) link(r *record) {
+	if r.expiry.set() {
+		s.idleTimers.follow(r)
+	}
 	if r.parked != nil {
 		return
+	}
+	if r.loan != 0 {
+		s.lent.ReplaceOrInsert(r)
 	}
 	s.owedLots.add(r)
 	if owner := r.owner.session; owner != nil {
@@ -113,6 +119,9 @@ func (s *State) link(r *record) {
 func (s *State) unlink(r *record) {
 	if r.parked != nil {
 		return
+	}
+	if r.loan != 0 {
+		s.lent.Delete(r)
 	}
 	s.owedLots.remove(r)
 	if owner := r.owner.session; owner != nil {
@@ -202,7 +211,7 @@ func (s *State) disown(r *record) {
 			r.edit().lastOwner = r.owner.id
 		}
 	}
-	r.owner, r.recalled, r.inherited, r.together = claim{}, false, false, false
+	r.owner, r.recalled, r.inherited, r.together, r.edit().loan = claim{}, false, false, false, 0
 	r.edit().unanswered, r.withdrawn, r.addressed, r.edit().unheard = 0, false, false, nil
 }
 

@@ -17,7 +17,7 @@ type succession struct {
 
 // leased returns the record if the caller holds it under the fence.
 func (s *State) leased(operation *wire.Operation, key string, fence uint64) *record {
-	if r := s.records.find(key); r != nil && r.held() && !r.withdrawn && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
+	if r := s.records.find(key); r != nil && r.held() && !r.withdrawn && !r.loan.given() && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
 		return r
 	}
 	return nil
@@ -94,7 +94,7 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 				}
 			}
 		}
-		s.giveUp(leaving)
+		s.releaseUnlessLent(leaving)
 	}
 	// An owner that did not ask for this would go on believing in its lease.
 	if !byOwner {

@@ -184,6 +184,7 @@ func (r *record) saveInto(saved *wire.SavedRecord, owner *wire.Claim) *wire.Save
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
 		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard, Pending: r.pending,
+		Loan: r.loan.save(), Expiry: r.expiry.describe(),
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -240,6 +241,8 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	if saved.Relabelling != nil {
 		r.setRelabelling(detached(saved.Relabelling))
 	}
+	r.edit().loan = savedLoan(saved.Loan)
+	s.setExpiry(r, expiryOf(saved.Expiry))
 	s.setBundle(r, saved.Bundle)
 }
 
@@ -247,8 +250,8 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	records := newRecordStore()
 	*s = State{
-		Cell: s.Cell, chronicle: &chronicle{},
-		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Missed: s.Missed, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: records.byKey(), owedLots: newOwedLots(), contested: records.byKey(),
+		Cell: s.Cell, RevertWaits: s.RevertWaits, chronicle: &chronicle{},
+		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Missed: s.Missed, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: records.byKey(), owedLots: newOwedLots(), contested: records.byKey(), lent: records.byKey(),
 		homes: map[string]*home{}, records: records, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordIndex{}, changed: map[string]struct{}{},
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},

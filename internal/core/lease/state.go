@@ -34,6 +34,8 @@ type State struct {
 	Cell uint64
 	// FeedsWait says that a failover needs the replica, so that feeds find no news. It is local.
 	FeedsWait bool
+	// RevertWaits, if set, says whether other work comes first. It is local, and bears only on answers.
+	RevertWaits func() bool
 	// Unfit, if set, names the sessions that cannot inherit now. It is local, and bears only on statistics.
 	Unfit func(SessionID) bool
 	// Unheard, if set, is how long a session has been silent. It is local, and bears only on statistics.
@@ -75,6 +77,11 @@ type State struct {
 	// displaced holds, by the controller that they return to, the records that another one holds or nobody does.
 	displaced map[string]*recordIndex
 	owedLots  owedLots
+	// lent holds the served records that have a loan.
+	lent       *recordIndex
+	idleTimers idleTimers
+	// expired is for Expired.
+	expired uint64
 
 	// written is the result of the last write that applied. Each is encoded before the next.
 	written   wire.Result
@@ -145,6 +152,8 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	for _, recall := range command.Recalls {
 		s.applyRecall(recall)
 	}
+	s.endLoans(command.EndLoans)
+	s.deleteIdle(command.Idle)
 	s.checkHeirs(command.CheckHeirsOf, command.LastHeirs)
 	s.tellLabels()
 	s.records.share()

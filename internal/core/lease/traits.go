@@ -43,6 +43,9 @@ type likeness struct {
 	episode *episode
 	// parked holds the owner and the queue instead while the home is not served.
 	parked *parkedClaims
+	// loan is set while a revert borrows the record from its owner.
+	loan   loan
+	expiry expiry
 
 	// The fields below point to something of the record's own.
 

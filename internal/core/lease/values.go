@@ -68,6 +68,7 @@ func (s *State) remove(r *record) {
 	s.setBundle(r, "")
 	r.setRelabelling(nil)
 	r.noteRemoved()
+	s.setExpiry(r, expiry{})
 	s.ordered.Delete(r)
 	s.records.remove(r)
 	s.values.forget(r)
@@ -107,6 +108,9 @@ func (s *State) setValue(r *record, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
+	if r.expiry.set() {
+		s.idleTimers.restart(r)
+	}
 	s.account(r, 0, len(value))
 	s.values.keep(r, value)
 	s.unsaved.record(r)
@@ -117,5 +121,6 @@ func (s *State) clearValue(r *record) {
 	s.table.Delete(r.valueKey())
 	s.values.forget(r)
 	s.account(r, 0, 0)
+	s.setExpiry(r, expiry{})
 	r.version = 0
 }

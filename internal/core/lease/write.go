@@ -148,19 +148,22 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 		if m := mutations[i]; m.Delete {
 			s.delete(r, m.Sequence == 0)
 		} else {
-			s.put(r, m.Value)
+			s.put(r, m)
 		}
 	}
 	s.events.endBatch()
 	return &s.written
 }
 
-func (s *State) put(r *record, value []byte) {
+func (s *State) put(r *record, m *wire.Mutation) {
 	r.version++
 	s.confirm(r)
 	s.accept(r)
-	s.setValue(r, value)
-	s.emit(wire.Event_PUT, r, value)
+	if m.Expiry != nil {
+		s.setExpiry(r, expiryOf(m.Expiry))
+	}
+	s.setValue(r, m.Value)
+	s.emit(wire.Event_PUT, r, m.Value)
 }
 
 // delete removes a record. If controllers are queued for it, the first gets it afresh.

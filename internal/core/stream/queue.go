@@ -111,7 +111,7 @@ func (q *queue) flowOf(body *wire.Operation) *flow {
 
 func (f *flow) classOf(op *Operation) class {
 	mutations := op.mutations()
-	heavy := len(mutations) > 0 || op.Body.GetAcquire() != nil || op.weight > modestWeight
+	heavy := len(mutations) > 0 || op.Body.GetAcquire() != nil || op.Body.GetRevert() != nil || op.weight > modestWeight
 	switch {
 	case op.first:
 		return first

@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/reservation"
 	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/apiwire"
 )
 
 // errUndated is for an acquire that fell foul of the date which its node gave it. A caller that sends no dates need not know
@@ -30,7 +31,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	if err := cmp.Or(checkAcquire(request), g.checkReservation(request)); err != nil {
 		return nil, err
 	}
-	created, err := creation(who, request)
+	created, err := g.creation(who, request)
 	if err != nil {
 		return nil, err
 	}
@@ -132,18 +133,18 @@ func (g *Server) checkReservation(request *kestrelv1.AcquireRequest) error {
 }
 
 // creation lists the records that an acquire is to create, which are held to the limits of a batch.
-func creation(who caller, request *kestrelv1.AcquireRequest) (records []*wire.Mutation, err error) {
+func (g *Server) creation(who caller, request *kestrelv1.AcquireRequest) (records []*wire.Mutation, err error) {
 	if request.Create == nil {
 		return nil, nil
 	}
-	batch := &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{{Key: request.Key, Value: request.Create.Value}}}
+	batch := &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{{Key: request.Key, Value: request.Create.Value, Expiry: request.Create.Expiry}}}
 	for _, mate := range request.Create.Mates {
 		batch.Mutations = append(batch.Mutations, &kestrelv1.Mutation{Key: mate.Key, Value: mate.Value})
 	}
 	for _, m := range batch.Mutations {
-		records = append(records, &wire.Mutation{Key: m.Key, Value: m.Value})
+		records = append(records, &wire.Mutation{Key: m.Key, Value: m.Value, Expiry: apiwire.Expiry(request.Create.Expiry)})
 	}
-	_, err = checkBatch(who, batch)
+	_, err = g.checkBatch(who, batch)
 	return records, err
 }
 

@@ -35,7 +35,7 @@ func (g *Server) Batch(ctx context.Context, request *kestrelv1.BatchRequest) (*k
 
 // Put implements kestrelv1.OwnershipServer.
 func (g *Server) Put(ctx context.Context, request *kestrelv1.PutRequest) (*kestrelv1.PutResponse, error) {
-	put := &kestrelv1.Mutation{Key: request.Key, Fence: request.Fence, Value: request.Value, ExpectedVersion: request.ExpectedVersion}
+	put := &kestrelv1.Mutation{Key: request.Key, Fence: request.Fence, Value: request.Value, ExpectedVersion: request.ExpectedVersion, Expiry: request.Expiry}
 	batch, err := g.Batch(ctx, &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{put}})
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/apiwire"
 )
 
 const writeKind = "write"
@@ -45,7 +46,7 @@ type write struct {
 func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline time.Time) *route.Operation {
 	t.kind = writeKind
 	w := &write{task: t, mayRetry: request.GetRequestId() != 0 && !t.retry}
-	home, err := checkBatch(who, request)
+	home, err := t.server.checkBatch(who, request)
 	if err != nil {
 		w.finish(nil, err)
 		return nil
@@ -59,7 +60,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 		}
 		*mutation = wire.Mutation{
 			Key: m.Key, Fence: m.Fence, Value: m.Value, Delete: m.Delete,
-			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After,
+			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After, Expiry: apiwire.Expiry(m.Expiry),
 			Depends: m.After != 0 && follows != independent, Negotiable: m.After != 0 && follows == negotiable,
 		}
 		w.batch.Mutations = append(w.batch.Mutations, mutation)
@@ -83,7 +84,7 @@ func (w *write) done(_ group.ID, result *wire.Result, err error) {
 	w.finish(&w.result, failure.OfResult(result, err, w.first.Key))
 }
 
-func checkBatch(who caller, request *kestrelv1.BatchRequest) (home string, err error) {
+func (g *Server) checkBatch(who caller, request *kestrelv1.BatchRequest) (home string, err error) {
 	count, size := len(request.GetMutations()), 0
 	if count == 0 || count > limits.BatchRecords {
 		return "", failure.Invalid("batch has %d records; it must have 1 to %d", count, limits.BatchRecords)
@@ -92,6 +93,9 @@ func checkBatch(who caller, request *kestrelv1.BatchRequest) (home string, err e
 		its, err := who.home(m.Key)
 		if err == nil {
 			err = checkMutation(who, request, i)
+		}
+		if err == nil && m.Expiry != nil {
+			err = g.checkExpiry(m)
 		}
 		if err != nil {
 			return "", err

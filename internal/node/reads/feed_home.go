@@ -283,7 +283,11 @@ func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatc
 		}
 		switch {
 		case e.Relabelling == nil || h.feed.forBackup:
-			batches = append(batches, h.batch(kestrelv1.FeedBatch_CHANGES, changes[start:end]))
+			batch := h.batch(kestrelv1.FeedBatch_CHANGES, changes[start:end])
+			if h.feed.forBackup {
+				batch.AtMs = answer.Events[start].AtMs
+			}
+			batches = append(batches, batch)
 		case e.Relabelling.Visible:
 			// Consumers count on each change having a revision of its own.
 			progress := h.batch(kestrelv1.FeedBatch_PROGRESS, nil)

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/apiwire"
 )
 
 const (
@@ -209,7 +210,7 @@ func (s *Server) StartGet(identity auth.Identity, connection, key string, deadli
 func publicRecord(r *wire.Record) *kestrelv1.Record {
 	return &kestrelv1.Record{
 		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(), Fence: r.GetFence(),
-		Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(),
+		Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(), Expiry: apiwire.PublicExpiry(r.GetExpiry()),
 	}
 }
 

@@ -157,7 +157,7 @@ func (s *Server) addPage(ctx context.Context, f *tap, after uint64, claim *budge
 func publicChanges(events []*wire.Event) []*kestrelv1.Change {
 	changes := make([]*kestrelv1.Change, len(events))
 	for i, event := range events {
-		changes[i] = &kestrelv1.Change{Kind: kestrelv1.Change_Kind(event.Kind), Revision: event.Revision, Record: publicRecord(event.Record)}
+		changes[i] = &kestrelv1.Change{Kind: kestrelv1.Change_Kind(event.Kind), Revision: event.Revision, Record: publicRecord(event.Record), Expired: kestrelv1.Change_Idle(event.Expired)}
 	}
 	return changes
 }

@@ -21,7 +21,7 @@ import (
 type Registrar struct {
 	grpc.ServiceRegistrar
 	Trail *Trail
-	// restoring is the connection and the action of the latest page of a restore.
+	// restoring is the connection and the action of the latest page of a restore, or step of a revert.
 	restoring atomic.Value
 }
 
@@ -66,8 +66,8 @@ func (r *Registrar) intercept(ctx context.Context, request any, info *grpc.Unary
 		return handler(ctx, request)
 	}
 	from, action := addressOf(ctx), shortName(info.FullMethod)+fields(request.(proto.Message).ProtoReflect())
-	page, restores := [...]string{from, action}, info.FullMethod == kestrelv1.Backup_RestorePage_FullMethodName
-	// A restore's first page stands for those that follow it, for as long as they succeed.
+	page, restores := [...]string{from, action}, inSteps(info.FullMethod)
+	// The first page of a restore, or step of a revert, stands for those that follow it, for as long as they succeed.
 	follows := restores && r.restoring.Swap(page) == page
 	written := !follows && r.Trail.Note(kind, caller.String(), from, func() (string, string) { return action, "begun" })
 	response, err := handler(ctx, request)
@@ -81,6 +81,10 @@ func (r *Registrar) intercept(ctx context.Context, request any, info *grpc.Unary
 		r.Trail.Changed(ctx, action, outcomeOf(response, err))
 	}
 	return response, err
+}
+
+func inSteps(method string) bool {
+	return method == kestrelv1.Backup_RestorePage_FullMethodName || method == kestrelv1.Backup_Revert_FullMethodName
 }
 
 // kindOf tells a call on the caller's own session, which any controller may make, from a change.

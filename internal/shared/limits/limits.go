@@ -24,6 +24,8 @@ const (
 	CellSessions   = 8192                 // Sessions of one identity attached to one cell.
 	CellPlaces     = CellSessions * 3 / 2 // Those of all identities. Both grow in a cell with more records than that.
 	MostCellPlaces = 8 * CellPlaces
+	RevertRecords  = BundleRecords // Records in one step of a revert.
+	LongestExpiry  = 3650 * 24 * time.Hour
 	ListRecords    = 1000 // Records in one page of a list.
 	Quotas         = 256  // Of one cluster.
 	MinimumTTL     = 500 * time.Millisecond
@@ -75,6 +77,14 @@ func Name(what, name string) error {
 func Value(value []byte) error {
 	if len(value) > ValueBytes {
 		return fmt.Errorf("value is %d bytes; the limit is %d", len(value), ValueBytes)
+	}
+	return nil
+}
+
+// Expiry checks how long a record may be idle.
+func Expiry(unownedSeconds, unwrittenSeconds uint32) error {
+	if longest := time.Duration(max(unownedSeconds, unwrittenSeconds)) * time.Second; longest > LongestExpiry {
+		return fmt.Errorf("an expiry of %v is over the limit of %v", longest, LongestExpiry)
 	}
 	return nil
 }
