@@ -5278,7 +5278,13 @@ type Deal struct {
 	// More heirs have room than are named, so no bundle is split for want of one.
 	Abridged bool `protobuf:"varint,2,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// Records have not waited long, so one that was revoked may wait on for another standby to bring room. From format 7.
-	Patient       bool `protobuf:"varint,150,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,150,opt,name=patient,proto3" json:"patient,omitempty"`
+	// If set, records that nobody waits for are given out only while fewer than so many inherited ones are unwritten,
+	// and to the heirs that have the fewest. This field and those after it are from format 8.
+	Window uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
+	// These records go before the others, whatever the window.
+	First         []string         `protobuf:"bytes,5,rep,name=first,proto3" json:"first,omitempty"`
+	Vicinities    []*Deal_Vicinity `protobuf:"bytes,6,rep,name=vicinities,proto3" json:"vicinities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5332,6 +5338,27 @@ func (x *Deal) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *Deal) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Deal) GetFirst() []string {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Deal) GetVicinities() []*Deal_Vicinity {
+	if x != nil {
+		return x.Vicinities
+	}
+	return nil
 }
 
 // Recall asks an owner to release a lease, for a successor if one is named.
@@ -7257,7 +7284,9 @@ type Deal_Heir struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Heirs of a lower tier are filled first.
-	Tier          uint32 `protobuf:"varint,2,opt,name=tier,proto3" json:"tier,omitempty"`
+	Tier uint32 `protobuf:"varint,2,opt,name=tier,proto3" json:"tier,omitempty"`
+	// In a deal with a window: how quick its site has been. If set, it stands in for the heir's capacity when heirs are compared.
+	Weight        uint32 `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7306,6 +7335,74 @@ func (x *Deal_Heir) GetTier() uint32 {
 	return 0
 }
 
+func (x *Deal_Heir) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+// Vicinity is one region's part in a failover: its ended owners with their sites, and the heirs that their records go to first.
+type Deal_Vicinity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owners        []uint64               `protobuf:"fixed64,3,rep,packed,name=owners,proto3" json:"owners,omitempty"`
+	Sites         []string               `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	Heirs         []uint64               `protobuf:"fixed64,2,rep,packed,name=heirs,proto3" json:"heirs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deal_Vicinity) Reset() {
+	*x = Deal_Vicinity{}
+	mi := &file_wire_cell_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deal_Vicinity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deal_Vicinity) ProtoMessage() {}
+
+func (x *Deal_Vicinity) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deal_Vicinity.ProtoReflect.Descriptor instead.
+func (*Deal_Vicinity) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{43, 1}
+}
+
+func (x *Deal_Vicinity) GetOwners() []uint64 {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *Deal_Vicinity) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Deal_Vicinity) GetHeirs() []uint64 {
+	if x != nil {
+		return x.Heirs
+	}
+	return nil
+}
+
 type SavedSession_Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -7316,7 +7413,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[61]
+	mi := &file_wire_cell_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7328,7 +7425,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[61]
+	mi := &file_wire_cell_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7912,14 +8009,24 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abare_ms\x18\x15 \x01(\rR\x06bareMs\x12\x1d\n" +
 	"\atouched\x18< \x01(\x04H\x00R\atouched\x88\x01\x01B\n" +
 	"\n" +
-	"\b_touched\"\xa2\x01\n" +
+	"\b_touched\"\xf5\x02\n" +
 	"\x04Deal\x12-\n" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x12\x1a\n" +
 	"\babridged\x18\x02 \x01(\bR\babridged\x12\x19\n" +
-	"\apatient\x18\x96\x01 \x01(\bR\apatient\x1a4\n" +
+	"\apatient\x18\x96\x01 \x01(\bR\apatient\x12\x16\n" +
+	"\x06window\x18\x04 \x01(\rR\x06window\x12\x14\n" +
+	"\x05first\x18\x05 \x03(\tR\x05first\x12;\n" +
+	"\n" +
+	"vicinities\x18\x06 \x03(\v2\x1b.kestrel.wire.Deal.VicinityR\n" +
+	"vicinities\x1aL\n" +
 	"\x04Heir\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
-	"\x04tier\x18\x02 \x01(\rR\x04tier\"n\n" +
+	"\x04tier\x18\x02 \x01(\rR\x04tier\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\x1aN\n" +
+	"\bVicinity\x12\x16\n" +
+	"\x06owners\x18\x03 \x03(\x06R\x06owners\x12\x14\n" +
+	"\x05sites\x18\x01 \x03(\tR\x05sites\x12\x14\n" +
+	"\x05heirs\x18\x02 \x03(\x06R\x05heirs\"n\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1c\n" +
@@ -8138,7 +8245,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -8206,22 +8313,23 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Stats_Pool_Room)(nil),     // 63: kestrel.wire.Stats.Pool.Room
 	(*Stats_Pool_Share)(nil),    // 64: kestrel.wire.Stats.Pool.Share
 	(*Deal_Heir)(nil),           // 65: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 66: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 67: kestrel.wire.Shortage
-	(*Quotas)(nil),              // 68: kestrel.wire.Quotas
-	(*IdleRecord)(nil),          // 69: kestrel.wire.IdleRecord
-	(*Touch)(nil),               // 70: kestrel.wire.Touch
-	(*hostwire.AmendHosts)(nil), // 71: kestrel.wire.AmendHosts
-	(*Revert)(nil),              // 72: kestrel.wire.Revert
-	(*Expiry)(nil),              // 73: kestrel.wire.Expiry
-	(*Touched)(nil),             // 74: kestrel.wire.Touched
-	(*Reverted)(nil),            // 75: kestrel.wire.Reverted
-	(*hostwire.HostsQuery)(nil), // 76: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 77: kestrel.wire.HostList
-	(Idle)(0),                   // 78: kestrel.wire.Idle
-	(*Episode)(nil),             // 79: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 80: kestrel.wire.QuotaUse
-	(*Loan)(nil),                // 81: kestrel.wire.Loan
+	(*Deal_Vicinity)(nil),       // 66: kestrel.wire.Deal.Vicinity
+	(*SavedSession_Notice)(nil), // 67: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 68: kestrel.wire.Shortage
+	(*Quotas)(nil),              // 69: kestrel.wire.Quotas
+	(*IdleRecord)(nil),          // 70: kestrel.wire.IdleRecord
+	(*Touch)(nil),               // 71: kestrel.wire.Touch
+	(*hostwire.AmendHosts)(nil), // 72: kestrel.wire.AmendHosts
+	(*Revert)(nil),              // 73: kestrel.wire.Revert
+	(*Expiry)(nil),              // 74: kestrel.wire.Expiry
+	(*Touched)(nil),             // 75: kestrel.wire.Touched
+	(*Reverted)(nil),            // 76: kestrel.wire.Reverted
+	(*hostwire.HostsQuery)(nil), // 77: kestrel.wire.HostsQuery
+	(*hostwire.HostList)(nil),   // 78: kestrel.wire.HostList
+	(Idle)(0),                   // 79: kestrel.wire.Idle
+	(*Episode)(nil),             // 80: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 81: kestrel.wire.QuotaUse
+	(*Loan)(nil),                // 82: kestrel.wire.Loan
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,   // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -8229,9 +8337,9 @@ var file_wire_cell_proto_depIdxs = []int32{
 	47,  // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
 	48,  // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	49,  // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	67,  // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
-	68,  // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
-	69,  // 7: kestrel.wire.Command.idle:type_name -> kestrel.wire.IdleRecord
+	68,  // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	69,  // 6: kestrel.wire.Command.quotas:type_name -> kestrel.wire.Quotas
+	70,  // 7: kestrel.wire.Command.idle:type_name -> kestrel.wire.IdleRecord
 	7,   // 8: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10,  // 9: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	12,  // 10: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -8245,12 +8353,12 @@ var file_wire_cell_proto_depIdxs = []int32{
 	21,  // 18: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11,  // 19: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
 	19,  // 20: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
-	70,  // 21: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
-	71,  // 22: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
+	71,  // 21: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
+	72,  // 22: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
 	18,  // 23: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
-	72,  // 24: kestrel.wire.Operation.revert:type_name -> kestrel.wire.Revert
+	73,  // 24: kestrel.wire.Operation.revert:type_name -> kestrel.wire.Revert
 	8,   // 25: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	73,  // 26: kestrel.wire.Mutation.expiry:type_name -> kestrel.wire.Expiry
+	74,  // 26: kestrel.wire.Mutation.expiry:type_name -> kestrel.wire.Expiry
 	9,   // 27: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
 	8,   // 28: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
 	58,  // 29: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
@@ -8264,15 +8372,15 @@ var file_wire_cell_proto_depIdxs = []int32{
 	43,  // 37: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
 	43,  // 38: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
 	25,  // 39: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	74,  // 40: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	75,  // 41: kestrel.wire.Result.reverted:type_name -> kestrel.wire.Reverted
+	75,  // 40: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	76,  // 41: kestrel.wire.Result.reverted:type_name -> kestrel.wire.Reverted
 	2,   // 42: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
 	27,  // 43: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
 	28,  // 44: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
 	29,  // 45: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
 	35,  // 46: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
 	36,  // 47: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	76,  // 48: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	77,  // 48: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
 	30,  // 49: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
 	29,  // 50: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
 	29,  // 51: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
@@ -8285,61 +8393,62 @@ var file_wire_cell_proto_depIdxs = []int32{
 	40,  // 58: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
 	42,  // 59: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
 	44,  // 60: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	77,  // 61: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	78,  // 61: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
 	37,  // 62: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
 	39,  // 63: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
-	73,  // 64: kestrel.wire.Record.expiry:type_name -> kestrel.wire.Expiry
+	74,  // 64: kestrel.wire.Record.expiry:type_name -> kestrel.wire.Expiry
 	3,   // 65: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
 	38,  // 66: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
 	41,  // 67: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
-	78,  // 68: kestrel.wire.Event.expired:type_name -> kestrel.wire.Idle
+	79,  // 68: kestrel.wire.Event.expired:type_name -> kestrel.wire.Idle
 	17,  // 69: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
 	24,  // 70: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
 	43,  // 71: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
 	62,  // 72: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
 	61,  // 73: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	79,  // 74: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	80,  // 74: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
 	60,  // 75: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	80,  // 76: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	81,  // 76: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
 	4,   // 77: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
 	34,  // 78: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
 	51,  // 79: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
 	46,  // 80: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
 	45,  // 81: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
 	47,  // 82: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	77,  // 83: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	78,  // 83: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
 	34,  // 84: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
 	9,   // 85: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
 	65,  // 86: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,   // 87: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	50,  // 88: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	50,  // 89: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	54,  // 90: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	54,  // 91: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
-	52,  // 92: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
-	41,  // 93: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
-	81,  // 94: kestrel.wire.SavedRecord.loan:type_name -> kestrel.wire.Loan
-	73,  // 95: kestrel.wire.SavedRecord.expiry:type_name -> kestrel.wire.Expiry
-	53,  // 96: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
-	53,  // 97: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
-	9,   // 98: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	66,  // 99: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	67,  // 100: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17,  // 101: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17,  // 102: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	68,  // 103: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	50,  // 104: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
-	59,  // 105: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,   // 106: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	64,  // 107: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	63,  // 108: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	59,  // 109: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25,  // 110: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	66,  // 87: kestrel.wire.Deal.vicinities:type_name -> kestrel.wire.Deal.Vicinity
+	9,   // 88: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	50,  // 89: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	50,  // 90: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	54,  // 91: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	54,  // 92: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	52,  // 93: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
+	41,  // 94: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
+	82,  // 95: kestrel.wire.SavedRecord.loan:type_name -> kestrel.wire.Loan
+	74,  // 96: kestrel.wire.SavedRecord.expiry:type_name -> kestrel.wire.Expiry
+	53,  // 97: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
+	53,  // 98: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
+	9,   // 99: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	67,  // 100: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	68,  // 101: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17,  // 102: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17,  // 103: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	69,  // 104: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	50,  // 105: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
+	59,  // 106: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,   // 107: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	64,  // 108: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	63,  // 109: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	59,  // 110: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25,  // 111: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -8398,7 +8507,7 @@ func file_wire_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

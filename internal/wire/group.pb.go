@@ -343,8 +343,10 @@ type Envelope struct {
 	// Gives a follower a frame that is on its way to the leader. It asks for nothing, and gets no answer.
 	FrameCopy *Request `protobuf:"bytes,150,opt,name=frame_copy,json=frameCopy,proto3" json:"frame_copy,omitempty"`
 	// From a follower: the indexes of abridged entries whose copies have not come. From the leader: such entries in full.
-	Lacking       []uint64 `protobuf:"varint,151,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
-	Supplied      []*Entry `protobuf:"bytes,152,rep,name=supplied,proto3" json:"supplied,omitempty"`
+	Lacking  []uint64 `protobuf:"varint,151,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
+	Supplied []*Entry `protobuf:"bytes,152,rep,name=supplied,proto3" json:"supplied,omitempty"`
+	// For a cell's leader: records that have been read while they wait for their deal.
+	Wanted        []string `protobuf:"bytes,170,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *Envelope) GetLacking() []uint64 {
 func (x *Envelope) GetSupplied() []*Entry {
 	if x != nil {
 		return x.Supplied
+	}
+	return nil
+}
+
+func (x *Envelope) GetWanted() []string {
+	if x != nil {
+		return x.Wanted
 	}
 	return nil
 }
@@ -4122,7 +4131,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xb2\b\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xcb\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -4149,7 +4158,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"frame_copy\x18\x96\x01 \x01(\v2\x15.kestrel.wire.RequestR\tframeCopy\x12\x19\n" +
 	"\alacking\x18\x97\x01 \x03(\x04R\alacking\x120\n" +
-	"\bsupplied\x18\x98\x01 \x03(\v2\x13.kestrel.wire.EntryR\bsupplied\"\xaa\x01\n" +
+	"\bsupplied\x18\x98\x01 \x03(\v2\x13.kestrel.wire.EntryR\bsupplied\x12\x17\n" +
+	"\x06wanted\x18\xaa\x01 \x03(\tR\x06wanted\"\xaa\x01\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x18\n" +

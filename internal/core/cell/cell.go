@@ -69,6 +69,8 @@ func (c *Cell) Receive(from string, envelope *wire.Envelope) {
 	switch {
 	case envelope.Withdrawal != nil:
 		c.onWithdrawal(from, envelope.Withdrawal)
+	case envelope.Wanted != nil:
+		c.want(envelope.Wanted)
 	case envelope.Dates != nil:
 		c.onDates(from, envelope.Dates)
 	default:
@@ -96,6 +98,7 @@ func (c *Cell) advanceReplica() time.Duration {
 func (c *Cell) advance() time.Duration {
 	next := c.advanceReplica()
 	c.askForDates()
+	c.passOnAsked()
 	if !c.Seated() {
 		c.revoked = nil
 		return next
@@ -134,7 +137,7 @@ func (c *Cell) advance() time.Duration {
 	if c.Leading() && !c.sweeping {
 		next = min(next, c.nextSweep())
 	}
-	return min(next, c.judgeAt)
+	return min(next, c.judgeAt, c.pace.dueAt(c.now))
 }
 
 func (c *Cell) propose(command *wire.Command, embargoUntil time.Duration, done func(applied bool)) {

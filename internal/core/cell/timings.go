@@ -16,6 +16,11 @@ const (
 	longestRest    = 50 * time.Millisecond
 	// Heirs whose distances from the leader differ by less than this share a tier.
 	tierWidth = 10 * time.Millisecond
+	// The deals of a paced burst are at least paceGap apart. First writes are counted over paceSpan and two round trips.
+	paceGap  = 25 * time.Millisecond
+	paceSpan = 500 * time.Millisecond
+	// All of a paced burst is dealt by paceEnds after its owners fell silent, which leaves 6 s of the promised 15 for the grants' way.
+	paceEnds = 9 * time.Second
 	// A deal that could place nothing is not tried again for this long.
 	dealRetry = 500 * time.Millisecond
 	// Orphans of which two deals have placed none call the surveyors, however much room there is.

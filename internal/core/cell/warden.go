@@ -2,7 +2,6 @@ package cell
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
@@ -10,20 +9,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A deal names at least this many heirs of a pool, if it has them, and more if they lack room.
-	heirsPerPool = 64
-	// An heir beside an owner that is cut off counts as so many tiers further off, and one whose own path is narrow as twice that.
-	slowTiers = 1 << 16
-	// At most this many deals are on their way through the log. Records beyond them wait for the first writes of all the others.
-	maxDeals = 64
-	// Deals may find no heir for orphans, and are then repeated. So at most this many are tried at once.
-	maxOrphansDealt = 16 * lease.DealRecords
-	// The log names this many of the sites whose owners expire together.
-	loggedSites = 4
-	// roomPatience lets a surveyor find that its first promise of room is unused, and make another.
-	roomPatience = 10 * time.Second
-)
+// The log names this many of the sites whose owners expire together.
+const loggedSites = 4
 
 // warden is the leader's part: it proposes expiries, deals and recalls.
 type warden struct {
@@ -36,31 +23,15 @@ type warden struct {
 	checkAt   time.Duration
 	// placedAt is when no record last waited for an heir.
 	placedAt time.Duration
+	pace     pace
+	// wanted has the keys that the next deal is to begin with.
+	wanted []string
 }
 
 // judge proposes whatever is due, and reports whether anything was.
 func (c *Cell) judge() bool {
 	command, held := c.dueExpiries()
-	unsettled, orphans := c.state.Backlog()
-	if orphans == 0 {
-		c.placedAt = c.now
-	}
-	due := 0
-	if len(command.Expire) > 0 {
-		due = held
-	}
-	if c.deals == 0 && (unsettled > 0 || orphans > 0 && c.now >= c.dealAt) {
-		due += unsettled + min(orphans, maxOrphansDealt)
-	}
-	if due > 0 {
-		c.dealAt = c.now + dealRetry
-		// With nothing to settle and nobody to take an orphan, a deal would only grow the log.
-		if deal := c.deal(due, held+unsettled > 0); len(deal.Heirs) > 0 || held+unsettled > 0 {
-			command.Deal = deal
-		} else {
-			c.dealAt = c.now + replica.TickPeriod/2
-		}
-	}
+	deals := c.addDeal(command, held)
 	if !c.recalling && c.now >= c.recallAt {
 		c.recallAt = c.now + replica.TickPeriod/2
 		c.recallPace.begin(c.now, c.Short() || c.Bursting())
@@ -74,11 +45,7 @@ func (c *Cell) judge() bool {
 		return false
 	}
 	c.submit(command)
-	if command.Deal != nil {
-		for due -= lease.DealRecords; due > 0 && c.deals < maxDeals; due -= lease.DealRecords {
-			c.submit(&wire.Command{Deal: command.Deal})
-		}
-	}
+	c.repeatDeal(command.Deal, deals-1)
 	return true
 }
 
@@ -180,46 +147,4 @@ func (c *Cell) heirsToCheck() (owners []uint64) {
 	}
 	c.checksDue = due
 	return owners
-}
-
-// deal names live sessions with room, nearest to this leader first, so that their first writes
-// cross no other wide-area link than the quorum's. Of those that are as near, the sites of voters that
-// the cell cannot do without come last: if new records were too much for such a machine, the cell would stop.
-func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
-	type candidate struct {
-		lease.Session
-		tier uint32
-	}
-	var candidates []candidate
-	here := c.Geography.RegionOf(c.Site)
-	cutSites, indispensable := c.sitesWithCutOwners(), c.Indispensable()
-	c.state.Sessions(func(session lease.Session) bool {
-		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.stands(session, fit) {
-			distance := c.Geography.RoundTrip(here, c.Geography.RegionOf(session.Site))
-			tier := 2 * uint32(distance/tierWidth)
-			if slices.Contains(indispensable, session.Site) {
-				tier++
-			}
-			if c.comesLast(session.ID) {
-				tier += 2 * slowTiers
-			} else if cutSites[session.Site] {
-				tier += slowTiers
-			}
-			candidates = append(candidates, candidate{session, tier})
-		}
-		return true
-	})
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.tier, b.tier), b.Room-a.Room) })
-	// Orphans that outlast a deal may need an heir with more room or other key prefixes, so then all are named.
-	deal, all := &wire.Deal{Patient: c.now-c.placedAt < roomPatience}, !anyPool || c.state.Contested()
-	named, room := map[string]int{}, map[string]int{}
-	for _, heir := range candidates {
-		if all || named[heir.Pool] < heirsPerPool || room[heir.Pool] < records {
-			deal.Heirs = append(deal.Heirs, &wire.Deal_Heir{Session: uint64(heir.ID), Tier: heir.tier})
-			named[heir.Pool]++
-			room[heir.Pool] += heir.Room
-		}
-	}
-	deal.Abridged = len(deal.Heirs) < len(candidates)
-	return deal
 }

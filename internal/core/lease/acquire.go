@@ -65,6 +65,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 	if r == nil {
 		r = s.create(h, acquire.Key)
 	}
+	s.noteAskedMates(r)
 	s.settle(r)
 	switch {
 	case r.owner == mine.claim:

@@ -19,62 +19,56 @@ const dealtRecordEffort = 1 << 10
 // short that each heir gets about runsPerHeir of what is left, which keeps the shares even.
 const runsPerHeir, longestRun = 32, 512
 
-// largeBurst is about as many records as are read ahead of a failover. More are read as they are granted.
-const largeBurst = 16 * DealRecords
-
-type heir struct {
-	*session
-	tier uint32
-}
+// LargeBurst is about as many records as are read ahead of a failover. More are read as they are granted.
+const LargeBurst = 16 * DealRecords
 
 // dealer gives out the records of one pool in one deal.
 type dealer struct {
 	*State
+	*terms
 	heirs []heir
-	// abridged says that the cell has heirs which the deal does not name.
-	abridged bool
 	// patient lets revoked records wait for room.
 	patient bool
 	// packed has the heirs that were chosen beforehand, by their lots' first records.
 	packed map[*record]*session
-	// last is the heir whose run has runLeft records to go.
+	// last is the heir whose run has runLeft records to go. Their last owner has the vicinity runFrom.
 	last         *session
 	run, runLeft int
+	runFrom      *vicinity
 }
 
 // deal gives the records of ended sessions to whoever is queued for them, and the rest to heirs.
 func (s *State) deal(named *wire.Deal) {
-	dealers, heirless := map[string]*dealer{}, &dealer{State: s, abridged: named.Abridged}
+	terms := s.termsOf(named)
+	dealers, heirless := map[string]*dealer{}, &dealer{State: s, terms: terms}
 	dealerOf := func(r *record) *dealer { return cmp.Or(dealers[r.pool], heirless) }
 	for _, h := range named.Heirs {
 		if c := s.sessions[SessionID(h.Session)]; c != nil {
-			d := cmp.Or(dealers[c.Controller.Pool], &dealer{State: s, abridged: named.Abridged})
-			d.heirs, dealers[c.Controller.Pool] = append(d.heirs, heir{c, h.Tier}), d
+			d := cmp.Or(dealers[c.Controller.Pool], &dealer{State: s, terms: terms})
+			d.heirs, dealers[c.Controller.Pool] = append(d.heirs, terms.heir(c, h)), d
 		}
 	}
 	for _, d := range dealers {
-		d.run = s.runLength(len(d.heirs))
+		d.run = terms.shorten(s.runLength(len(d.heirs)), len(d.heirs))
 		d.patient = named.Patient && s.has(revokesAwaitRoom)
 	}
-	budget, records := DealRecords, s.unsettled()
-	// Where owners' keys alternate, a large burst has runs only among the orphans.
-	left, _ := s.Backlog()
-	onlySettle := left > largeBurst && s.has(dealsInRuns) && !s.adjoin(records)
+	wanted := s.dealWanted(named.First, dealerOf)
+	allowed := terms.allowance(s, DealRecords-wanted)
+	onlySettle := len(terms.vicinities) == 0 && s.scattered()
+	records := s.unsettled(allowed)
+	if onlySettle {
+		records = s.unsettled(DealRecords)
+	}
+	budget := allowed
 	for _, d := range dealers {
 		d.pack(records, s.plainLot)
 	}
 	for _, r := range s.largestFirst(records) {
 		s.records.share()
-		lot, keeper := s.plainLot(r)
-		switch {
-		case lot == nil || onlySettle:
+		if onlySettle {
 			s.settle(r)
-		case dealerOf(r).place(lot, keeper):
-			budget -= len(lot)
-		default:
-			for _, mate := range lot {
-				s.settle(mate)
-			}
+		} else {
+			budget -= dealerOf(r).dealUnsettled(r)
 		}
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(c *session) bool { return c.records.Len() == 0 })
@@ -89,8 +83,31 @@ func (s *State) deal(named *wire.Deal) {
 	if !named.Abridged {
 		budget -= s.dealContested(dealerOf)
 	}
-	s.inheritances += max(len(records), DealRecords-budget)
-	s.effort += (DealRecords - budget) * dealtRecordEffort
+	dealt := wanted + allowed - budget
+	s.inheritances += max(len(records), dealt)
+	s.effort += dealt * dealtRecordEffort
+}
+
+// scattered reports whether a large burst has runs only among the orphans, since its owners' keys alternate.
+func (s *State) scattered() bool {
+	left, _ := s.Backlog()
+	return left > LargeBurst && s.has(dealsInRuns) && !s.adjoin(s.unsettled(DealRecords))
+}
+
+// dealUnsettled ends the lease of a record whose owner has ended, and returns how many records it has placed.
+func (d *dealer) dealUnsettled(r *record) int {
+	lot, keeper := d.plainLot(r)
+	if lot == nil {
+		d.settle(r)
+		return 0
+	}
+	if d.place(lot, keeper) {
+		return len(lot)
+	}
+	for _, mate := range lot {
+		d.settle(mate)
+	}
+	return 0
 }
 
 // largestFirst orders records by the size of their bundles, so that small lots do not take the only room
@@ -120,10 +137,10 @@ func (s *State) plainLot(r *record) (lot []*record, keeper *session) {
 	return lot, keeper
 }
 
-// unsettled lists one deal's worth of the records of ended sessions, each session's in key order.
-func (s *State) unsettled() []*record {
+// unsettled lists about so many of the records of ended sessions, each session's in key order.
+func (s *State) unsettled(left int) []*record {
 	count, _ := s.Backlog()
-	records, left := make([]*record, 0, min(count, DealRecords)), DealRecords
+	records := make([]*record, 0, min(count, left))
 	seen := map[lotName]bool{}
 	for _, c := range s.ended {
 		start := len(records)
@@ -149,10 +166,13 @@ func (s *State) unsettled() []*record {
 
 // give grants a lot to the keeper, or goes on with the last heir's run, or starts another's.
 func (d *dealer) give(lot []*record, keeper *session) bool {
-	to := d.last
+	to, from := d.last, d.vicinityOf(lot)
+	if from != d.runFrom {
+		d.runFrom, d.runLeft = from, 0
+	}
 	keeper = cmp.Or(keeper, d.packed[lot[0]])
 	if keeper != nil || d.runLeft <= 0 || to.room() < len(lot) || !d.mayHold(to, lot...) || revokedFrom(to, lot...) {
-		if to = d.choose(d.heirs, lot, keeper); to == nil || d.awaitsRoom(lot, to) {
+		if to = d.choose(lot, keeper); to == nil || d.awaitsRoom(lot, to) {
 			return false
 		}
 	}
@@ -163,6 +183,7 @@ func (d *dealer) give(lot []*record, keeper *session) bool {
 		d.inherit(r, to)
 	}
 	d.arrived(lot)
+	d.burden(to, len(lot))
 	d.runLeft -= len(lot)
 	return true
 }
@@ -210,7 +231,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 			}
 		} else if name := r.lotName(); !seen[name] {
 			seen[name] = true
-			if lot, _ := s.orphanedLot(r); slices.ContainsFunc(lot, awaited) || s.choose(heirs, lot, nil) != nil {
+			if lot, _ := s.orphanedLot(r); slices.ContainsFunc(lot, awaited) || d.choose(lot, nil) != nil {
 				orphans, listed = append(orphans, r), listed+len(lot)
 			}
 		}
@@ -261,29 +282,6 @@ func (s *State) orphanedLot(r *record) (lot []*record, keeper *session) {
 		}
 	}
 	return lot, keeper
-}
-
-// choose picks the keeper if it has room, and otherwise the least filled heir of the lowest tier.
-// The session from which the lot was revoked comes last.
-func (s *State) choose(heirs []heir, lot []*record, keeper *session) *session {
-	var best heir
-	var lastResort *session
-	for _, h := range heirs {
-		better := h.session == keeper || best.session == nil || h.tier < best.tier ||
-			h.tier == best.tier && uint64(h.inherited)*uint64(best.Capacity) < uint64(best.inherited)*uint64(h.Capacity)
-		if !better || h.room() < len(lot) || !s.mayHold(h.session, lot...) {
-			continue
-		}
-		switch {
-		case revokedFrom(h.session, lot...):
-			lastResort = h.session
-		case h.session == keeper:
-			return keeper
-		default:
-			best = h
-		}
-	}
-	return cmp.Or(best.session, lastResort)
 }
 
 // Backlog counts the records that need a deal even if it names no heir, since their owner has ended or

@@ -163,7 +163,7 @@ func TestAHomeKnowsItsBytes(t *testing.T) {
 }
 
 func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
-	const owners, records, heirs = 8, 4 * largeBurst, 2
+	const owners, records, heirs = 8, 4 * LargeBurst, 2
 	c := newCell(t)
 	for i := 0; i < records; i += owners {
 		var acquires, writes []*wire.Operation

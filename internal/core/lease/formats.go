@@ -155,4 +155,6 @@ const (
 	checkedReservations
 	// An event has the date of its entry.
 	datedEvents
+	// A deal gives out wanted records first, keeps to a window, and prefers heirs near the last owner.
+	pacedDeals
 )

@@ -125,6 +125,7 @@ func (s *State) get(key string, maxBytes int) *wire.Answer {
 	if r == nil {
 		return &wire.Answer{Code: wire.Code_NOT_FOUND, Position: h.Revision}
 	}
+	s.noteAsked(r)
 	answer := &wire.Answer{Position: h.Revision}
 	if described, p := s.describe(r, true), (page{answer: answer, limit: maxBytes}); p.fits(described.SizeVT()) {
 		answer.Records = append(answer.Records, described)

@@ -36,6 +36,12 @@ type session struct {
 	unheard map[*record]struct{}
 
 	held, inherited, recalled int
+	// unwritten counts the inherited records that it has yet to write.
+	unwritten int
+	// firstWrites is local, and for TakeFirstWrites.
+	firstWrites int
+	// wanted holds those of its records that have a queue. It is nil if there are none.
+	wanted *recordIndex
 	// notices is the stream's, oldest first, and noticeBytes their size.
 	notices     []*wire.SavedSession_Notice
 	noticeBytes int
@@ -91,6 +97,12 @@ func (c *session) count(r *record, delta int) {
 	c.held += delta
 	if r.inherited {
 		c.inherited += delta
+	}
+	if r.unwritten() {
+		c.unwritten += delta
+	}
+	if awaited(r) {
+		c.countWanted(r, delta)
 	}
 	if r.recalled {
 		c.recalled += delta

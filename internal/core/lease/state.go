@@ -96,9 +96,11 @@ type State struct {
 	touchedRecords touchedRecords
 	// inheritances is for TakeInherited.
 	inheritances int
-	spare        spare
-	sizes        sizes
-	changed      map[string]struct{}
+	// asked is local, and for TakeAsked.
+	asked   []string
+	spare   spare
+	sizes   sizes
+	changed map[string]struct{}
 	// pushed is set when a session's stream has grown.
 	pushed bool
 	effort int

@@ -88,6 +88,7 @@ func (c *testCell) checkIndexes() {
 	}
 	for _, session := range slices.Concat(c.attached, c.ended) {
 		session.records.Ascend(present)
+		c.checkCounts(session)
 		for _, set := range []map[*record]struct{}{session.waits, session.unanswered, session.unheard} {
 			maps.Keys(set)(present)
 		}

@@ -129,8 +129,8 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	// writes behind it need not wait.
 	for i, r := range records {
 		if sequence := mutations[i].Sequence; r != nil && sequence > r.sequence {
-			if r.inherited && r.sequence == 0 {
-				s.inheritances++
+			if r.unwritten() {
+				s.noteFirstWrite(r)
 			}
 			if r.sequence = sequence; refusal != nil && s.has(dependentWrites) {
 				r.refused = sequence

@@ -123,3 +123,6 @@ func (r *Replica) AppliedInTerm() bool { return r.appliedTerm >= r.identity.Term
 
 // LoggedAt is a time by which the replica had the entry that it is applying.
 func (r *Replica) LoggedAt(index uint64) time.Duration { return r.arrivals.By(r.now, index) }
+
+// QuorumRoundTrip is that from a leader to the furthest voter of its nearest majority.
+func (r *Replica) QuorumRoundTrip() time.Duration { return r.steering.quorumRoundTrip }

@@ -6,7 +6,7 @@
 // region works hardest for the cells that it would lead if their own region were lost: each member
 // takes one of that region's cells, so that its records spread evenly, and members at the sites that
 // will then be busiest take none. A site's members prefer the same cell, whatever their pools, because
-// connections and permits are for a site and a cell. Other regions stand by only where room is short. A plan changes
+// connections and permits are for a site and a cell. Other regions stand by only for their own owners, or where room is short. A plan changes
 // as little as it can, because each change is an entry in a cell's log.
 //
 // Lots that wait for an heir come before all that. Each is promised room at one member that may hold
@@ -35,6 +35,8 @@ const (
 	fewCells = 8
 	// idleShare divides a member's greatest weight to give the least that any of its cells gets.
 	idleShare = 32
+	// A region that holds one part in residentShare of a cell's records has near heirs for them.
+	residentShare = 32
 )
 
 // Role is what the planning region is to a cell.
@@ -61,8 +63,8 @@ type Demand struct {
 	Records int
 	// Largest is the most records that one session holds.
 	Largest int
-	// Abroad is how many are held outside Region.
-	Abroad int
+	// Abroad is how many are held outside Region, and Local how many in the planning region.
+	Abroad, Local int
 	// SuccessorRoom is what members in the succeeding region can still inherit, and SuccessorHeirs
 	// how many of them have room.
 	SuccessorRoom, SuccessorHeirs int
@@ -113,8 +115,15 @@ func (d Demand) need() int {
 	if d.Mixed {
 		need = max(need, min(d.Records, 1))
 	}
+	if Resident(d.Local, d.Records) {
+		need = max(need, min(d.Local, 2*d.Largest+1))
+	}
 	return need
 }
+
+// Resident reports whether a region holds enough of a cell's records to stand by for its own owners. The few that
+// handoffs bring would otherwise have every region stand by with every cell.
+func Resident(held, records int) bool { return held > 0 && held*residentShare >= records }
 
 // Shortfall is for how many of a cell's records some heirs, with so much room among them, do not provide.
 func Shortfall(records, room, heirs int) int {

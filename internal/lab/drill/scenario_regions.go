@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/kestrel/internal/lab/check"
@@ -47,6 +48,23 @@ var regionScenarios = []Scenario{
 			fault.end()
 		},
 	},
+	confined(Scenario{
+		Name:    "slow-heir",
+		Summary: "A region goes dark while one heir's node has a tenth of its processor time",
+		Demand:  someFailover,
+		Tune:    func(o *Options) { o.Sites = []int{3, 6, 3} },
+		Play: func(d *Drill) {
+			slow := d.plainest(without(d.region(1), d.voters(d.cells[0])))
+			d.setCPU(slow, cmp.Or(d.SiteLimits.CPU, 1)/10)
+			d.sleep(slowGrace)
+			fault := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0), Excused: slow})
+			restore := d.darken(0)
+			fault.awaitFailover()
+			d.setCPU(slow, d.SiteLimits.CPU)
+			restore()
+			fault.end()
+		},
+	}),
 	{
 		Name:         "starved-return",
 		Summary:      "A dark region returns while the cells' voters get 2% of a core, and later every answer is too late: no other controller may lose a lease",

@@ -44,9 +44,11 @@ func (c census) waits() bool { return slices.ContainsFunc(slices.Collect(maps.Va
 // settled reports whether nearer regions provide for all of some pools, and leave a region nothing to do.
 // A pool that has no records in the cell is not provided for, and may get some at any time.
 func (c census) settled(pools map[string]bool, region string) bool {
-	standsBy := func(share *wire.Stats_Pool_Share) bool { return share.Region == region && share.Heirs > 0 }
 	for name := range pools {
 		pool := c.pools[name]
+		standsBy := func(share *wire.Stats_Pool_Share) bool {
+			return share.Region == region && (share.Heirs > 0 || standby.Resident(int(share.Held), int(pool.Records)))
+		}
 		if !c.provided[name] || slices.ContainsFunc(pool.Shares, standsBy) || slices.ContainsFunc(pool.Rooms, (*wire.Stats_Pool_Room).GetDraining) {
 			return false
 		}

@@ -165,6 +165,9 @@ func (v *Surveyor) demand(cell group.ID, c census, name string, members map[uint
 		if share.Region != c.leads {
 			d.Abroad += int(share.Held)
 		}
+		if share.Region == d.Planner {
+			d.Local = int(share.Held)
+		}
 		d.Backing = d.Backing || share.Region == d.Planner && share.Heirs > 0
 		if share.Region == c.succeeds {
 			d.SuccessorRoom, d.SuccessorHeirs = int(share.Room), int(share.Heirs)

@@ -1,0 +1,224 @@
+package lease
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A deal with a window gives out nothing until there is room for so many records, since each heir's part costs messages.
+	leastPacedDeal = 128
+	// A window is divided into about so many runs for each heir, but into none shorter than shortestPacedRun.
+	runsPerWindow, shortestPacedRun = 2, 8
+)
+
+// terms is how one deal chooses among its heirs.
+type terms struct {
+	// abridged says that the cell has heirs which the deal does not name.
+	abridged bool
+	// window is zero unless the deal is paced. unwrittenAt then has each site's unwritten records.
+	window      int
+	unwrittenAt map[string]*int
+	// vicinities has those of the ended owners that have heirs near them.
+	vicinities map[SessionID]*vicinity
+}
+
+// vicinity is an owner's site, and the heirs in its region.
+type vicinity struct {
+	site  string
+	heirs map[SessionID]bool
+}
+
+type heir struct {
+	*session
+	tier uint32
+	// Heirs of one tier are filled in proportion to their weights.
+	weight uint32
+	// atSite is its site's entry in unwrittenAt.
+	atSite *int
+}
+
+func (s *State) termsOf(named *wire.Deal) *terms {
+	t := &terms{abridged: named.Abridged}
+	if !s.has(pacedDeals) {
+		return t
+	}
+	if t.window = int(named.Window); t.window > 0 {
+		t.unwrittenAt = map[string]*int{}
+		for _, c := range s.attached {
+			if t.unwrittenAt[c.Controller.Site] == nil {
+				t.unwrittenAt[c.Controller.Site] = new(int)
+			}
+			t.burden(c, c.unwritten)
+		}
+	}
+	t.vicinities = map[SessionID]*vicinity{}
+	for _, region := range named.Vicinities {
+		heirs := map[SessionID]bool{}
+		for _, id := range region.Heirs {
+			heirs[SessionID(id)] = true
+		}
+		for i := range min(len(region.Owners), len(region.Sites)) {
+			t.vicinities[SessionID(region.Owners[i])] = &vicinity{region.Sites[i], heirs}
+		}
+	}
+	return t
+}
+
+func (t *terms) heir(c *session, named *wire.Deal_Heir) heir {
+	h := heir{session: c, tier: named.Tier, weight: c.Capacity}
+	if t.window > 0 {
+		h.weight, h.atSite = cmp.Or(named.Weight, c.Capacity), t.unwrittenAt[c.Controller.Site]
+	}
+	return h
+}
+
+func (t *terms) burden(c *session, records int) {
+	if t.window > 0 {
+		*t.unwrittenAt[c.Controller.Site] += records
+	}
+}
+
+// allowance is how many of so many records the window has room for.
+func (t *terms) allowance(s *State, most int) int {
+	if t.window == 0 {
+		return max(most, 0)
+	}
+	room := t.window - s.Unwritten()
+	if room < min(leastPacedDeal, t.window/2) {
+		return 0
+	}
+	return max(min(room, most), 0)
+}
+
+func (t *terms) shorten(run, heirs int) int {
+	if t.window == 0 {
+		return run
+	}
+	return min(run, max(t.window/(heirs*runsPerWindow), shortestPacedRun))
+}
+
+// vicinityOf is that of a lot's ended owner, or nil.
+func (t *terms) vicinityOf(lot []*record) *vicinity {
+	if owner := lot[0].owner.session; owner != nil {
+		return t.vicinities[owner.id]
+	}
+	return nil
+}
+
+func ownSite(controller *wire.Controller) string {
+	return cmp.Or(controller.GetOwnSite(), controller.GetSite())
+}
+
+// distance is 0 for an heir at an owner's site, 1 for one in its region, and otherwise 2. One site would be too slow for a paced burst.
+func (t *terms) distance(h heir, from *vicinity) int {
+	switch {
+	case !from.heirs[h.id]:
+		return 2
+	case ownSite(h.Controller) == from.site && t.window == 0:
+		return 0
+	}
+	return 1
+}
+
+// fill is what counts against an heir's weight when it is compared with another. In a paced deal that is what it has
+// yet to write, and what its site has, since the node may be the slow part as well as the controller.
+func (h heir) fill() uint64 {
+	if h.atSite != nil {
+		return uint64(h.unwritten + *h.atSite)
+	}
+	return uint64(h.inherited)
+}
+
+// prefers orders heirs by their distance from the last owner, by their tiers, and then by how full they are.
+func (t *terms) prefers(a, b heir, from *vicinity) bool {
+	if from != nil && t.distance(a, from) != t.distance(b, from) {
+		return t.distance(a, from) < t.distance(b, from)
+	}
+	if a.tier != b.tier {
+		return a.tier < b.tier
+	}
+	return a.fill()*uint64(b.weight) < b.fill()*uint64(a.weight)
+}
+
+// choose picks the keeper if it has room, and otherwise the preferred heir. The session from which the lot was revoked comes last.
+func (d *dealer) choose(lot []*record, keeper *session) *session {
+	var best heir
+	var lastResort *session
+	from := d.vicinityOf(lot)
+	for _, h := range d.heirs {
+		better := h.session == keeper || best.session == nil || d.prefers(h, best, from)
+		if !better || h.room() < len(lot) || !d.mayHold(h.session, lot...) {
+			continue
+		}
+		switch {
+		case revokedFrom(h.session, lot...):
+			lastResort = h.session
+		case h.session == keeper:
+			return keeper
+		default:
+			best = h
+		}
+	}
+	return cmp.Or(best.session, lastResort)
+}
+
+// unwritten reports whether a record's owner has inherited it, and has yet to write it.
+func (r *record) unwritten() bool { return r.inherited && r.sequence == 0 }
+
+// noteFirstWrite comes before a record stops being unwritten.
+func (s *State) noteFirstWrite(r *record) {
+	r.owner.unwritten--
+	s.inheritances++
+	r.owner.firstWrites++
+}
+
+// Unwritten counts the records that attached sessions have inherited and not written.
+func (s *State) Unwritten() (records int) {
+	for _, c := range s.attached {
+		records += c.unwritten
+	}
+	return records
+}
+
+// TakeFirstWrites visits the sites whose heirs have made some since the last call.
+func (s *State) TakeFirstWrites(visit func(site string, count int)) {
+	for _, c := range s.attached {
+		if c.firstWrites > 0 {
+			visit(c.Controller.Site, c.firstWrites)
+			c.firstWrites = 0
+		}
+	}
+}
+
+// Paces reports whether deals may have a window, wanted records and vicinities.
+func (s *State) Paces() bool { return s.has(pacedDeals) }
+
+// Bereft visits the ended sessions that have records left, and some that are about to end.
+func (s *State) Bereft(ending []SessionID, visit func(id SessionID, site string, ttl time.Duration)) {
+	for c := range s.leavers(ending) {
+		// A checkpoint does not describe an ended session.
+		if c.Controller != nil && c.records.Len() > 0 {
+			visit(c.id, ownSite(c.Controller), c.described.TTL)
+		}
+	}
+}
+
+// leavers yields the ended sessions, and those with some IDs.
+func (s *State) leavers(ending []SessionID) iter.Seq[*session] {
+	return func(yield func(*session) bool) {
+		for _, c := range s.ended {
+			if !yield(c) {
+				return
+			}
+		}
+		for _, id := range ending {
+			if c := s.sessions[id]; c != nil && !yield(c) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package lease
+
+import "slices"
+
+// A record is wanted if someone is queued for it, or has read it while it waited for its deal. Each deal begins with such records.
+// Queues are in the state. Reads are not, so the replica that answers one tells the leader, which names the key in a deal.
+
+// MaxAsked is how many keys a replica keeps for the next deal. Further ones go in their turn, or when they are read again.
+const MaxAsked = 1024
+
+func (c *session) countWanted(r *record, delta int) {
+	if c.wanted == nil {
+		c.wanted = c.records.store.byPosition()
+	}
+	if delta > 0 {
+		c.wanted.ReplaceOrInsert(r)
+	} else if c.wanted.Delete(r); c.wanted.Len() == 0 {
+		c.wanted = nil
+	}
+}
+
+// undealt reports whether a record's lease is over, and no deal has given it out.
+func (r *record) undealt() bool { return r.orphan || r.owner.session != nil && r.owner.ended }
+
+func (s *State) noteAsked(r *record) {
+	if r.undealt() && len(s.asked) < MaxAsked && s.has(pacedDeals) {
+		s.asked = append(s.asked, r.key)
+	}
+}
+
+// noteAskedMates comes before an acquire that may take one record out of an undealt bundle.
+func (s *State) noteAskedMates(r *record) {
+	if i := slices.IndexFunc(r.mates(), func(mate *record) bool { return mate != r && mate.undealt() }); i >= 0 {
+		s.noteAsked(r.mates()[i])
+	}
+}
+
+// TakeAsked returns the keys of the undealt records that have been asked for at this replica since the last call.
+func (s *State) TakeAsked() (keys []string) {
+	keys, s.asked = s.asked, nil
+	return keys
+}
+
+// Awaited counts the records with a queue that ended sessions hold, and some that are about to end.
+func (s *State) Awaited(ending []SessionID) (records int) {
+	for c := range s.leavers(ending) {
+		if c.wanted != nil {
+			records += c.wanted.Len()
+		}
+	}
+	return records
+}
+
+// dealWanted gives out about DealRecords of the records with a queue, and then those with some keys. It returns how many that were.
+func (s *State) dealWanted(keys []string, dealerOf func(*record) *dealer) (dealt int) {
+	if !s.has(pacedDeals) {
+		return 0
+	}
+	var records []*record
+	for _, c := range s.ended {
+		if c.wanted != nil {
+			c.wanted.Ascend(func(r *record) bool {
+				// Bundles that are short of room must be packed together.
+				if r.bundle == "" || dealerOf(r).window > 0 {
+					records = append(records, r)
+				}
+				return len(records) < DealRecords
+			})
+		}
+		if len(records) >= DealRecords {
+			break
+		}
+	}
+	for _, key := range keys {
+		if r := s.records.find(key); r != nil && r.home.serving() && dealerOf(r).window > 0 {
+			records = append(records, r)
+		}
+	}
+	for _, r := range records {
+		if dealt >= DealRecords {
+			break
+		}
+		s.records.share()
+		switch d := dealerOf(r); {
+		case r.orphan:
+			if lot, keeper := s.orphanedLot(r); d.place(lot, keeper) {
+				dealt += len(lot)
+			}
+		case r.undealt():
+			dealt += max(d.dealUnsettled(r), 1)
+		}
+	}
+	return dealt
+}
