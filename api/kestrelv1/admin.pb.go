@@ -804,9 +804,13 @@ type RegionStatus struct {
 	HeirsDetail string `protobuf:"bytes,7,opt,name=heirs_detail,json=heirsDetail,proto3" json:"heirs_detail,omitempty"`
 	// The records that its controllers hold, those among them that would find no heir in their pool,
 	// and those that have no pool.
-	Held          uint32 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
-	WithoutHeir   uint32 `protobuf:"varint,9,opt,name=without_heir,json=withoutHeir,proto3" json:"without_heir,omitempty"`
-	WithoutPool   uint32 `protobuf:"varint,10,opt,name=without_pool,json=withoutPool,proto3" json:"without_pool,omitempty"`
+	Held        uint32 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
+	WithoutHeir uint32 `protobuf:"varint,9,opt,name=without_heir,json=withoutHeir,proto3" json:"without_heir,omitempty"`
+	WithoutPool uint32 `protobuf:"varint,10,opt,name=without_pool,json=withoutPool,proto3" json:"without_pool,omitempty"`
+	// How many of its cells are changing their voters, or wait for their turn to.
+	VotersToMove uint32 `protobuf:"varint,510,opt,name=voters_to_move,json=votersToMove,proto3" json:"voters_to_move,omitempty"`
+	// Its steward has measured the sites, and has no voter to move.
+	Placed        bool `protobuf:"varint,511,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +913,20 @@ func (x *RegionStatus) GetWithoutPool() uint32 {
 		return x.WithoutPool
 	}
 	return 0
+}
+
+func (x *RegionStatus) GetVotersToMove() uint32 {
+	if x != nil {
+		return x.VotersToMove
+	}
+	return 0
+}
+
+func (x *RegionStatus) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
 }
 
 type SiteStatus struct {
@@ -2722,7 +2740,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x03\"?\n" +
 	"\vStopVerdict\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
-	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\x8a\x03\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\xca\x03\n" +
 	"\fRegionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\tR\x06quorum\x12\x1a\n" +
@@ -2734,7 +2752,9 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x04held\x18\b \x01(\rR\x04held\x12!\n" +
 	"\fwithout_heir\x18\t \x01(\rR\vwithoutHeir\x12!\n" +
 	"\fwithout_pool\x18\n" +
-	" \x01(\rR\vwithoutPool\"=\n" +
+	" \x01(\rR\vwithoutPool\x12%\n" +
+	"\x0evoters_to_move\x18\xfe\x03 \x01(\rR\fvotersToMove\x12\x17\n" +
+	"\x06placed\x18\xff\x03 \x01(\bR\x06placed\"=\n" +
 	"\x05Heirs\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\v\n" +

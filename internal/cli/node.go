@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/internal/node/host"
 	"example.com/kestrel/internal/process/budget"
 	"example.com/kestrel/internal/process/hugepages"
+	"example.com/kestrel/internal/process/meters"
 	"example.com/kestrel/internal/process/threads"
 	"example.com/kestrel/internal/server"
 )
@@ -49,6 +50,7 @@ func nodeCommand() *cobra.Command {
 		// The other commands and their flags are a tenth of a small node's heap.
 		command.Root().ResetCommands()
 		budget.LimitHeap()
+		meters.WatchMachine()
 		go budget.GovernCollection(ctx)
 		go threads.GovernNode(ctx)
 		go hugepages.Keep(ctx, budget.Memory(), threads.Pressed)

@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/net/mapcache"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/process/meters"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -173,6 +174,7 @@ func (n *Node) startDirectory() error {
 	})
 	n.Steward.Prober.DiskSpace, n.Steward.Prober.Disk = n.Host.DiskSpace, n.membership.disk
 	n.Steward.Prober.DiskUnbroken = n.membership.drewDisk
+	n.Steward.Prober.Meters, n.Steward.Prober.Survey = meters.Read, n.Steward.Survey
 	n.genesis.Attach(n.Steward)
 	n.Metrics.MustRegister(n.Steward)
 	n.Network.Handle(transport.KindDirectory, func(from string, payload []byte) {

@@ -1725,7 +1725,11 @@ type Probe struct {
 	// Asks which groups the site has replicas of.
 	Groups bool `protobuf:"varint,41,opt,name=groups,proto3" json:"groups,omitempty"`
 	// Asks the site to probe these in its turn, for Echo.formats.
-	FormatsOf     []string `protobuf:"bytes,120,rep,name=formats_of,json=formatsOf,proto3" json:"formats_of,omitempty"`
+	FormatsOf []string `protobuf:"bytes,120,rep,name=formats_of,json=formatsOf,proto3" json:"formats_of,omitempty"`
+	// Asks for Echo.meters.
+	Meters bool `protobuf:"varint,510,opt,name=meters,proto3" json:"meters,omitempty"`
+	// Asks the leader of the group, which is a region quorum, for Echo.survey.
+	Survey        bool `protobuf:"varint,511,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1823,6 +1827,20 @@ func (x *Probe) GetFormatsOf() []string {
 	return nil
 }
 
+func (x *Probe) GetMeters() bool {
+	if x != nil {
+		return x.Meters
+	}
+	return false
+}
+
+func (x *Probe) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
+	}
+	return false
+}
+
 // FounderDisk is a disk that was formatted to found the cluster.
 type FounderDisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1900,6 +1918,8 @@ type Echo struct {
 	NewestFormat uint32 `protobuf:"varint,120,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	// That of each of Probe.formats_of, or zero if it did not answer.
 	Formats       []uint32 `protobuf:"varint,121,rep,packed,name=formats,proto3" json:"formats,omitempty"`
+	Meters        *Meters  `protobuf:"bytes,510,opt,name=meters,proto3" json:"meters,omitempty"`
+	Survey        *Survey  `protobuf:"bytes,511,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,6 +2045,224 @@ func (x *Echo) GetFormats() []uint32 {
 	return nil
 }
 
+func (x *Echo) GetMeters() *Meters {
+	if x != nil {
+		return x.Meters
+	}
+	return nil
+}
+
+func (x *Echo) GetSurvey() *Survey {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
+// Meters is what a site has, and its running totals of use. What it cannot tell is zero.
+type Meters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same for sites that share their cores.
+	Machine uint64  `protobuf:"fixed64,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Cores   float32 `protobuf:"fixed32,2,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The cores to which a control group holds the node.
+	Quota float32 `protobuf:"fixed32,3,opt,name=quota,proto3" json:"quota,omitempty"`
+	// The site's clock. This and the next three are in seconds.
+	At float64 `protobuf:"fixed64,4,opt,name=at,proto3" json:"at,omitempty"`
+	// The time for which the cores have worked for anyone, and for which a hypervisor has withheld them.
+	Worked   float64 `protobuf:"fixed64,5,opt,name=worked,proto3" json:"worked,omitempty"`
+	Withheld float64 `protobuf:"fixed64,6,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// The node's own processor time.
+	Own float64 `protobuf:"fixed64,7,opt,name=own,proto3" json:"own,omitempty"`
+	// The node is starved, although its machine is not full.
+	HeldBack bool `protobuf:"varint,8,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	// The bytes that its busiest network interface has sent, and how many that can send in a second.
+	Sent          uint64  `protobuf:"varint,9,opt,name=sent,proto3" json:"sent,omitempty"`
+	Link          float32 `protobuf:"fixed32,10,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Meters) Reset() {
+	*x = Meters{}
+	mi := &file_wire_directory_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Meters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Meters) ProtoMessage() {}
+
+func (x *Meters) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Meters.ProtoReflect.Descriptor instead.
+func (*Meters) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Meters) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *Meters) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Meters) GetQuota() float32 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
+}
+
+func (x *Meters) GetAt() float64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Meters) GetWorked() float64 {
+	if x != nil {
+		return x.Worked
+	}
+	return 0
+}
+
+func (x *Meters) GetWithheld() float64 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
+}
+
+func (x *Meters) GetOwn() float64 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *Meters) GetHeldBack() bool {
+	if x != nil {
+		return x.HeldBack
+	}
+	return false
+}
+
+func (x *Meters) GetSent() uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Meters) GetLink() float32 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+// Survey is what a region's steward knows of the region's sites and cells.
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sites []*Survey_Site         `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	Cells []*Survey_Cell         `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	// One of the cells is failing over, or lately was.
+	FailingOver bool `protobuf:"varint,3,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
+	// How many cells are changing their voters, or wait for their turn to.
+	VotersToMove uint32 `protobuf:"varint,4,opt,name=voters_to_move,json=votersToMove,proto3" json:"voters_to_move,omitempty"`
+	// The steward has watched the sites for long enough to judge them.
+	Measured      bool `protobuf:"varint,5,opt,name=measured,proto3" json:"measured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_wire_directory_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Survey) GetSites() []*Survey_Site {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Survey) GetCells() []*Survey_Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Survey) GetFailingOver() bool {
+	if x != nil {
+		return x.FailingOver
+	}
+	return false
+}
+
+func (x *Survey) GetVotersToMove() uint32 {
+	if x != nil {
+		return x.VotersToMove
+	}
+	return 0
+}
+
+func (x *Survey) GetMeasured() bool {
+	if x != nil {
+		return x.Measured
+	}
+	return false
+}
+
 type RegionEntry_RoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -2035,7 +2273,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2285,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2326,7 @@ type MapPatch_List struct {
 
 func (x *MapPatch_List) Reset() {
 	*x = MapPatch_List{}
-	mi := &file_wire_directory_proto_msgTypes[18]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2338,7 @@ func (x *MapPatch_List) String() string {
 func (*MapPatch_List) ProtoMessage() {}
 
 func (x *MapPatch_List) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[18]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,14 +2374,17 @@ type Echo_Room struct {
 	Free    int64                  `protobuf:"varint,1,opt,name=free,proto3" json:"free,omitempty"`
 	Reserve int64                  `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	// Its largest replica, for a second copy of which the reserve has room.
-	Largest       int64 `protobuf:"varint,3,opt,name=largest,proto3" json:"largest,omitempty"`
+	Largest int64 `protobuf:"varint,3,opt,name=largest,proto3" json:"largest,omitempty"`
+	// The memory that its records' keys take, and how much they may. Releases up to 0.7.0 give neither.
+	Keys          int64 `protobuf:"varint,510,opt,name=keys,proto3" json:"keys,omitempty"`
+	KeysLimit     int64 `protobuf:"varint,511,opt,name=keys_limit,json=keysLimit,proto3" json:"keys_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Echo_Room) Reset() {
 	*x = Echo_Room{}
-	mi := &file_wire_directory_proto_msgTypes[21]
+	mi := &file_wire_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2396,7 @@ func (x *Echo_Room) String() string {
 func (*Echo_Room) ProtoMessage() {}
 
 func (x *Echo_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[21]
+	mi := &file_wire_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,6 +2429,216 @@ func (x *Echo_Room) GetReserve() int64 {
 func (x *Echo_Room) GetLargest() int64 {
 	if x != nil {
 		return x.Largest
+	}
+	return 0
+}
+
+func (x *Echo_Room) GetKeys() int64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *Echo_Room) GetKeysLimit() int64 {
+	if x != nil {
+		return x.KeysLimit
+	}
+	return 0
+}
+
+// Site has the recent means of a site's Meters: in cores, or in bytes a second.
+type Survey_Site struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Machine uint64                 `protobuf:"fixed64,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	// Zero until the site has been watched for long enough.
+	Cores    float32 `protobuf:"fixed32,3,opt,name=cores,proto3" json:"cores,omitempty"`
+	Quota    float32 `protobuf:"fixed32,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	Worked   float32 `protobuf:"fixed32,5,opt,name=worked,proto3" json:"worked,omitempty"`
+	Withheld float32 `protobuf:"fixed32,6,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Own      float32 `protobuf:"fixed32,7,opt,name=own,proto3" json:"own,omitempty"`
+	// A share of the time.
+	HeldBack      float32    `protobuf:"fixed32,8,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	Sent          float32    `protobuf:"fixed32,9,opt,name=sent,proto3" json:"sent,omitempty"`
+	Link          float32    `protobuf:"fixed32,10,opt,name=link,proto3" json:"link,omitempty"`
+	Room          *Echo_Room `protobuf:"bytes,11,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey_Site) Reset() {
+	*x = Survey_Site{}
+	mi := &file_wire_directory_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey_Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey_Site) ProtoMessage() {}
+
+func (x *Survey_Site) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey_Site.ProtoReflect.Descriptor instead.
+func (*Survey_Site) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *Survey_Site) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Survey_Site) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetQuota() float32 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetWorked() float32 {
+	if x != nil {
+		return x.Worked
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetWithheld() float32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetOwn() float32 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetHeldBack() float32 {
+	if x != nil {
+		return x.HeldBack
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetSent() float32 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetLink() float32 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+func (x *Survey_Site) GetRoom() *Echo_Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+type Survey_Cell struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	// The size of the values, and the memory that each replica needs for the keys.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Keys          int64  `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey_Cell) Reset() {
+	*x = Survey_Cell{}
+	mi := &file_wire_directory_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey_Cell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey_Cell) ProtoMessage() {}
+
+func (x *Survey_Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey_Cell.ProtoReflect.Descriptor instead.
+func (*Survey_Cell) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{18, 1}
+}
+
+func (x *Survey_Cell) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Survey_Cell) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *Survey_Cell) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Survey_Cell) GetKeys() int64 {
+	if x != nil {
+		return x.Keys
 	}
 	return 0
 }
@@ -2370,7 +2821,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x93\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x02\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -2381,10 +2832,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\x12\x16\n" +
 	"\x06groups\x18) \x01(\bR\x06groups\x12\x1d\n" +
 	"\n" +
-	"formats_of\x18x \x03(\tR\tformatsOf\"1\n" +
+	"formats_of\x18x \x03(\tR\tformatsOf\x12\x17\n" +
+	"\x06meters\x18\xfe\x03 \x01(\bR\x06meters\x12\x17\n" +
+	"\x06survey\x18\xff\x03 \x01(\bR\x06survey\"1\n" +
 	"\vFounderDisk\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe9\x03\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xfd\x04\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
@@ -2398,11 +2851,52 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05heard\x18\x14 \x03(\tR\x05heard\x12\x16\n" +
 	"\x06groups\x18) \x03(\x04R\x06groups\x12#\n" +
 	"\rnewest_format\x18x \x01(\rR\fnewestFormat\x12\x18\n" +
-	"\aformats\x18y \x03(\rR\aformats\x1aN\n" +
+	"\aformats\x18y \x03(\rR\aformats\x12-\n" +
+	"\x06meters\x18\xfe\x03 \x01(\v2\x14.kestrel.wire.MetersR\x06meters\x12-\n" +
+	"\x06survey\x18\xff\x03 \x01(\v2\x14.kestrel.wire.SurveyR\x06survey\x1a\x83\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x18\n" +
-	"\alargest\x18\x03 \x01(\x03R\alargestB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\alargest\x18\x03 \x01(\x03R\alargest\x12\x13\n" +
+	"\x04keys\x18\xfe\x03 \x01(\x03R\x04keys\x12\x1e\n" +
+	"\n" +
+	"keys_limit\x18\xff\x03 \x01(\x03R\tkeysLimit\"\xe9\x01\n" +
+	"\x06Meters\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\x06R\amachine\x12\x14\n" +
+	"\x05cores\x18\x02 \x01(\x02R\x05cores\x12\x14\n" +
+	"\x05quota\x18\x03 \x01(\x02R\x05quota\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x01R\x02at\x12\x16\n" +
+	"\x06worked\x18\x05 \x01(\x01R\x06worked\x12\x1a\n" +
+	"\bwithheld\x18\x06 \x01(\x01R\bwithheld\x12\x10\n" +
+	"\x03own\x18\a \x01(\x01R\x03own\x12\x1b\n" +
+	"\theld_back\x18\b \x01(\bR\bheldBack\x12\x12\n" +
+	"\x04sent\x18\t \x01(\x04R\x04sent\x12\x12\n" +
+	"\x04link\x18\n" +
+	" \x01(\x02R\x04link\"\xcc\x04\n" +
+	"\x06Survey\x12/\n" +
+	"\x05sites\x18\x01 \x03(\v2\x19.kestrel.wire.Survey.SiteR\x05sites\x12/\n" +
+	"\x05cells\x18\x02 \x03(\v2\x19.kestrel.wire.Survey.CellR\x05cells\x12!\n" +
+	"\ffailing_over\x18\x03 \x01(\bR\vfailingOver\x12$\n" +
+	"\x0evoters_to_move\x18\x04 \x01(\rR\fvotersToMove\x12\x1a\n" +
+	"\bmeasured\x18\x05 \x01(\bR\bmeasured\x1a\x98\x02\n" +
+	"\x04Site\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\x06R\amachine\x12\x14\n" +
+	"\x05cores\x18\x03 \x01(\x02R\x05cores\x12\x14\n" +
+	"\x05quota\x18\x04 \x01(\x02R\x05quota\x12\x16\n" +
+	"\x06worked\x18\x05 \x01(\x02R\x06worked\x12\x1a\n" +
+	"\bwithheld\x18\x06 \x01(\x02R\bwithheld\x12\x10\n" +
+	"\x03own\x18\a \x01(\x02R\x03own\x12\x1b\n" +
+	"\theld_back\x18\b \x01(\x02R\bheldBack\x12\x12\n" +
+	"\x04sent\x18\t \x01(\x02R\x04sent\x12\x12\n" +
+	"\x04link\x18\n" +
+	" \x01(\x02R\x04link\x12+\n" +
+	"\x04room\x18\v \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x1a`\n" +
+	"\x04Cell\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\x03R\x04keysB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_directory_proto_rawDescOnce sync.Once
@@ -2417,7 +2911,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -2439,13 +2933,17 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Probe)(nil),                 // 17: kestrel.wire.Probe
 	(*FounderDisk)(nil),           // 18: kestrel.wire.FounderDisk
 	(*Echo)(nil),                  // 19: kestrel.wire.Echo
-	(*RegionEntry_RoundTrip)(nil), // 20: kestrel.wire.RegionEntry.RoundTrip
-	(*MapPatch_List)(nil),         // 21: kestrel.wire.MapPatch.List
-	nil,                           // 22: kestrel.wire.DirectoryMessage.VersionsEntry
-	nil,                           // 23: kestrel.wire.DirectoryMessage.BasesEntry
-	(*Echo_Room)(nil),             // 24: kestrel.wire.Echo.Room
-	(*Quotas)(nil),                // 25: kestrel.wire.Quotas
-	(*ReplicaStatus)(nil),         // 26: kestrel.wire.ReplicaStatus
+	(*Meters)(nil),                // 20: kestrel.wire.Meters
+	(*Survey)(nil),                // 21: kestrel.wire.Survey
+	(*RegionEntry_RoundTrip)(nil), // 22: kestrel.wire.RegionEntry.RoundTrip
+	(*MapPatch_List)(nil),         // 23: kestrel.wire.MapPatch.List
+	nil,                           // 24: kestrel.wire.DirectoryMessage.VersionsEntry
+	nil,                           // 25: kestrel.wire.DirectoryMessage.BasesEntry
+	(*Echo_Room)(nil),             // 26: kestrel.wire.Echo.Room
+	(*Survey_Site)(nil),           // 27: kestrel.wire.Survey.Site
+	(*Survey_Cell)(nil),           // 28: kestrel.wire.Survey.Cell
+	(*Quotas)(nil),                // 29: kestrel.wire.Quotas
+	(*ReplicaStatus)(nil),         // 30: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -2455,13 +2953,13 @@ var file_wire_directory_proto_depIdxs = []int32{
 	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	25, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
+	29, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
 	4,  // 8: kestrel.wire.Map.charters:type_name -> kestrel.wire.Charter
 	6,  // 9: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
 	8,  // 10: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
 	3,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
 	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	20, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	22, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
 	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
 	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
 	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
@@ -2471,30 +2969,35 @@ var file_wire_directory_proto_depIdxs = []int32{
 	3,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
 	6,  // 21: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 22: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	25, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
+	29, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
 	4,  // 24: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
 	2,  // 25: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
 	3,  // 26: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
-	21, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
-	21, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
-	21, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
-	21, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
-	22, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	23, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
+	23, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
+	23, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
+	23, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
+	24, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
 	3,  // 32: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	23, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
+	25, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
 	15, // 34: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
 	17, // 35: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
 	19, // 36: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
 	18, // 37: kestrel.wire.Probe.offered:type_name -> kestrel.wire.FounderDisk
 	7,  // 38: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	26, // 39: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	30, // 39: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
 	18, // 40: kestrel.wire.Echo.offered:type_name -> kestrel.wire.FounderDisk
-	24, // 41: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	26, // 41: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	20, // 42: kestrel.wire.Echo.meters:type_name -> kestrel.wire.Meters
+	21, // 43: kestrel.wire.Echo.survey:type_name -> kestrel.wire.Survey
+	27, // 44: kestrel.wire.Survey.sites:type_name -> kestrel.wire.Survey.Site
+	28, // 45: kestrel.wire.Survey.cells:type_name -> kestrel.wire.Survey.Cell
+	26, // 46: kestrel.wire.Survey.Site.room:type_name -> kestrel.wire.Echo.Room
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -2510,7 +3013,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

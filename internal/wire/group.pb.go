@@ -1466,7 +1466,9 @@ type ReplicaStatus struct {
 	// As in Compared.
 	AlikeAtMs int64 `protobuf:"varint,331,opt,name=alike_at_ms,json=alikeAtMs,proto3" json:"alike_at_ms,omitempty"`
 	// The site keeps the files of a replica that was odd.
-	WasOdd        bool `protobuf:"varint,332,opt,name=was_odd,json=wasOdd,proto3" json:"was_odd,omitempty"`
+	WasOdd bool `protobuf:"varint,332,opt,name=was_odd,json=wasOdd,proto3" json:"was_odd,omitempty"`
+	// The memory that the state's keys take.
+	KeyBytes      int64 `protobuf:"varint,510,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1695,6 +1697,13 @@ func (x *ReplicaStatus) GetWasOdd() bool {
 		return x.WasOdd
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetKeyBytes() int64 {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return 0
 }
 
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
@@ -4253,7 +4262,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x9f\t\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbd\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -4283,7 +4292,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05fence\x18\xd2\x01 \x01(\x04R\x05fence\x123\n" +
 	"\blikeness\x18\xca\x02 \x01(\x0e2\x16.kestrel.wire.LikenessR\blikeness\x12\x1f\n" +
 	"\valike_at_ms\x18\xcb\x02 \x01(\x03R\talikeAtMs\x12\x18\n" +
-	"\awas_odd\x18\xcc\x02 \x01(\bR\x06wasOdd\x1a\xdc\x01\n" +
+	"\awas_odd\x18\xcc\x02 \x01(\bR\x06wasOdd\x12\x1c\n" +
+	"\tkey_bytes\x18\xfe\x03 \x01(\x03R\bkeyBytes\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +

@@ -23,6 +23,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 		}
 	}
 	status.Regions = describeRegions(s, status.Groups)
+	describePlacement(status, s)
 	judge(status, s.fleet)
 	describeRecords(status, cells, s.fleet)
 	describeQuotas(status, s.atlas.Root().GetQuotas(), cells)

@@ -61,6 +61,8 @@ type surveyed struct {
 	directory.Placed
 	probe.Sighting
 	stats *wire.Stats
+	// survey is a region quorum's.
+	survey *wire.Survey
 	// unread says that a directory has a leader, and yet this node could not read its map.
 	unread bool
 }
@@ -165,8 +167,11 @@ func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, sampled 
 			if p.ID.IsCell() && g.Status.GetLeading() {
 				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes, Quotas: true})
 			} else if g.Status.GetLeading() {
+				var fetch sync.WaitGroup
+				fetch.Go(func() { g.survey = o.Prober.AskSurvey(ctx, g.Status.Leader, p.ID).GetSurvey() })
 				_, err := o.Maps.Read(ctx, p.ID)
 				g.unread = err != nil
+				fetch.Wait()
 			}
 			groups[i] = g
 		})

@@ -34,6 +34,9 @@ type Prober struct {
 	Offers func(heard ...*wire.FounderDisk) []*wire.FounderDisk
 	// Room, if it is set by then, describes the site's disk.
 	DiskSpace func() *wire.Echo_Room
+	// Meters and Survey, if they are set by then, answer ReadMeters and FetchSurvey.
+	Meters func() *wire.Meters
+	Survey func(group.ID) *wire.Survey
 
 	network  transport.Network
 	roster   group.Roster
@@ -78,6 +81,7 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 		if p.DiskSpace != nil {
 			echo.Room = p.DiskSpace()
 		}
+		p.addCapacity(probe, echo)
 		if probe.Disk {
 			echo.Disk, echo.DiskUnbroken, echo.Offered = p.Disk, p.DiskUnbroken, p.Offers(probe.Offered...)
 		}

@@ -30,6 +30,8 @@ type fleet struct {
 	// lagging holds the sites that are heard but behind, and short the cells that refuse growth.
 	lagging map[string]bool
 	short   map[group.ID]*wire.Shortage
+	// hosts is nil in a fleet whose sites report nothing.
+	hosts *hosts
 	// records is how many each cell has.
 	records uint64
 	// commits counts the changes to maps, and mostChanging the most groups of one parent that were
@@ -152,7 +154,9 @@ func (f *fleet) pass(id group.ID) {
 			stats[child] = &wire.Stats{Homes: []*wire.HomeState{{Phase: wire.HomeState_INSTALLING, Records: f.records}}}
 		}
 	}
-	change := r.planChange(newView(f.now, f.atlas, own, f.base, leaders), stats)
+	v := newView(f.now, f.atlas, own, f.base, leaders)
+	f.hosts.inform(f, v, stats)
+	change := r.planChange(v, stats)
 	for _, site := range r.scout.due(f.now) {
 		r.scout.record(f.now, site, f.base.RegionOf(site), f.up(site))
 	}

@@ -33,6 +33,7 @@ type parent struct {
 	id       group.ID
 	repairer *repairer
 	balancer balancer
+	surveyed *surveys
 	// wantedCells is how many the region's records and their rate of change last called for.
 	wantedCells int
 	// balancing is set while the balancer's moves run, and halted when they must end.
@@ -53,6 +54,9 @@ type probeOutcome struct {
 func (s *Steward) tendParent(ctx context.Context, id group.ID, wake <-chan struct{}) {
 	p := &parent{Steward: s, id: id, repairer: newRepairer(), stats: map[group.ID]*wire.Stats{}, probed: make(chan probeOutcome, 16)}
 	defer p.background.Wait()
+	p.surveyed = newSurveys()
+	p.background.Go(func() { p.readMeters(ctx) })
+	p.background.Go(func() { p.fetchSurveys(ctx) })
 	if id == group.Root {
 		p.background.Go(func() {
 			for live := true; live && s.Maps.ListOlderCells(ctx) != nil; {
@@ -92,7 +96,9 @@ func (p *parent) pass(ctx context.Context) error {
 		outcome := <-p.probed
 		for i, site := range outcome.sites {
 			p.repairer.scout.record(time.Now(), site, p.Topology().RegionOf(site), outcome.echoes[i] != nil)
-			p.repairer.scout.diskSpace[site] = outcome.echoes[i].GetRoom()
+			if room := outcome.echoes[i].GetRoom(); room != nil {
+				p.repairer.scout.diskSpace[site] = room
+			}
 		}
 	}
 
@@ -103,7 +109,10 @@ func (p *parent) pass(ctx context.Context) error {
 		p.readStats(ctx, v)
 		p.findHolding(ctx, v)
 	}
+	p.surveyed.inform(v, p.stats)
 	change := p.repairer.planChange(v, p.stats)
+	v.surveys[0].VotersToMove = uint32(v.toMove)
+	p.surveys.Store(p.id, v.surveys[0])
 	if p.wantedCells > len(own.Quorums) && p.wantedCells > int(own.LeastCells) {
 		change.LeastCells = uint32(p.wantedCells)
 	}

@@ -34,7 +34,7 @@ type scout struct {
 	explored, wanted map[string]bool
 	// asked holds when each site was last due.
 	asked map[string]time.Time
-	// diskSpace holds what each site last said of its disk.
+	// diskSpace holds what each site last said of its disk and memory.
 	diskSpace map[string]*wire.Echo_Room
 }
 
@@ -64,7 +64,7 @@ func (s *scout) explore(v *view, id group.ID) {
 		var hopeful, failed []string
 		for _, site := range v.planner.Candidates(group.ID(v.own.Group), region) {
 			switch health, probed := s.sites[site]; {
-			case !v.open[site]:
+			case !v.open[site], !v.planner.JustHolds(id, site):
 			case probed && !health.answered:
 				failed = append(failed, site)
 			default:

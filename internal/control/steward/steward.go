@@ -2,7 +2,7 @@
 //
 // The leader of the root or of a region quorum compares its map with what its groups say, and
 // takes one step towards it in each pass: it replaces voters that stay away, returns to the
-// preferred placement, creates cells and homes, records moves and evens out load. It only
+// preferred placement, creates cells and homes, records moves, evens out load and takes voters off slow machines. It only
 // requests: desired voters are committed to the parent's map first and then sent to the group,
 // whose own log decides, so a group without a majority is never touched. The leader of a cell
 // drives the moves of its frozen homes to their end, with no parent, and drains the controllers of
@@ -67,6 +67,8 @@ type Steward struct {
 	moving chan group.ID
 	// findings holds for the metrics what each task saw last: a cell's *wire.Stats, a parent's leaderless.
 	findings sync.Map
+	// surveys holds the *wire.Survey of each region quorum that the node leads.
+	surveys sync.Map
 }
 
 // New returns a steward that starts with Run and is fed by Receive.
@@ -148,6 +150,7 @@ func (s *Steward) Run(ctx context.Context) {
 				t.stop()
 				delete(tasks, id)
 				s.findings.Delete(id)
+				s.surveys.Delete(id)
 			} else if id == moving || news && !id.IsCell() {
 				t.nudge()
 			}

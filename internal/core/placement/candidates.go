@@ -10,8 +10,8 @@ import (
 	"example.com/kestrel/internal/core/group"
 )
 
-// Candidates lists a region's sites, those that should take the group's next replica first: the least
-// loaded, and of those the ones that are least busy when the group is, or at any time. Ties
+// Candidates lists a region's sites, those that should take the group's next replica first: those on which
+// its work would wait least, of those the least loaded, and of those the ones that are least busy when the group is, or at any time. Ties
 // fall differently for each group, so that parents that plan at the same time choose different sites.
 func (p *Planner) Candidates(id group.ID, region string) []string {
 	found, _ := p.fleet.Region(region)
@@ -28,7 +28,11 @@ func (p *Planner) best(id group.ID, region string, voters []string, usable func(
 	if found, _ := p.fleet.Region(region); len(found.Sites) <= wholeRegion {
 		return slices.DeleteFunc(p.Candidates(id, region), unfit)
 	}
-	few := p.shortlist(id, region, func(site string) bool { return !unfit(site) })
+	// Slow machines have shed their replicas, and would fill the list.
+	few := p.shortlist(id, region, func(site string) bool { return !unfit(site) && p.waits.hasTime(site) })
+	if len(few) == 0 && p.waits.known() {
+		few = p.shortlist(id, region, func(site string) bool { return !unfit(site) })
+	}
 	return slices.DeleteFunc(p.sorted(id, region, few), unfit)
 }
 
@@ -36,6 +40,8 @@ type candidate struct {
 	name                         string
 	load, siblings, leads, heavy int
 	tie                          uint64
+	// grade is how much longer than at the best candidate a replica's work would wait, in steps that are worth a move.
+	grade int
 }
 
 func (p *Planner) candidate(id group.ID, name string) candidate {
@@ -56,6 +62,7 @@ func (p *Planner) sorted(id group.ID, region string, sites []string) []string {
 		all[i] = p.candidate(id, site)
 		least = min(least, all[i].load)
 	}
+	p.grade(id, region, all)
 	large := p.large(region)
 	// To lead, and to fail over together with another cell, each count as one more replica.
 	cost := func(c candidate) int {
@@ -65,7 +72,7 @@ func (p *Planner) sorted(id group.ID, region string, sites []string) []string {
 		return c.load
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(excess(a.load, least)-excess(b.load, least), cost(a)-cost(b),
+		return cmp.Or(a.grade-b.grade, excess(a.load, least)-excess(b.load, least), cost(a)-cost(b),
 			a.siblings-b.siblings, a.leads-b.leads, a.heavy-b.heavy, cmp.Compare(a.tie, b.tie))
 	})
 	names := make([]string, len(all))
@@ -75,11 +82,31 @@ func (p *Planner) sorted(id group.ID, region string, sites []string) []string {
 	return names
 }
 
+// grade leaves the free proxies last, however much time they have.
+func (p *Planner) grade(id group.ID, region string, all []candidate) {
+	if !p.waits.known() {
+		return
+	}
+	seat := p.waits.likelySeat(id, region, p.placed[id])
+	delays, least := make([]float64, len(all)), math.Inf(1)
+	for i, c := range all {
+		if delays[i] = p.waits.delay(seat, c.name); c.load < proxyDuty {
+			least = min(least, delays[i])
+		}
+	}
+	for i := range all {
+		if all[i].grade = proxyDuty; all[i].load < proxyDuty {
+			all[i].grade = int((delays[i] - least) / max(least*(worthFactor-1)/2, worthSeconds))
+		}
+	}
+}
+
 // excess is zero if a site can take one more replica and not be uneven with the least loaded.
 func excess(load, least int) int { return max(load+1-least-(unevenBy-1), 0) }
 
-// leadingSite chooses the candidate that leads least, of those that can take a replica.
+// leadingSite chooses the candidate that leads least, of those that can take a replica. The first is among the best.
 func (p *Planner) leadingSite(id group.ID, candidates []string) string {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(site string) bool { return p.waits.muchSlower(site, candidates[0]) })
 	least := math.MaxInt
 	for _, site := range candidates {
 		least = min(least, p.load(site))
@@ -126,7 +153,7 @@ func (p *Planner) factsOf(region string) *regionFacts {
 }
 
 // Evened returns the voters of a counted group with at most one of them swapped for a usable site
-// of the same region, if that makes the load more even.
+// of the same region, if that makes the load more even and no work wait longer.
 func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) bool) []string {
 	if !Movable(len(voters)) {
 		return voters
@@ -136,12 +163,19 @@ func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) 
 			continue
 		}
 		for _, site := range p.best(id, p.fleet.RegionOf(voter), voters, usable) {
-			if p.load(site)+unevenBy <= p.load(voter) {
-				return slices.Replace(slices.Clone(voters), i, i+1, site)
+			if p.load(site)+unevenBy > p.load(voter) {
+				continue
+			}
+			if next := replaced(voters, i, site); p.waits.gain(id, voters, next) >= -rounding {
+				return next
 			}
 		}
 	}
 	return voters
+}
+
+func replaced(voters []string, at int, site string) []string {
+	return slices.Replace(slices.Clone(voters), at, at+1, site)
 }
 
 func tieBreak(id group.ID, site string) uint64 {

@@ -65,8 +65,8 @@ type footprint struct {
 	// live is the size of the state, and savedLive its size at the last checkpoint. A machine that
 	// is not Sized has neither.
 	live, savedLive int
-	// past is Use.Past.
-	past int
+	// past is Use.Past, and keys is Use.Index.
+	past, keys int
 	// loan is Allowance.Loan during a burst. After one it shrinks as checkpoints pay it back.
 	loan int
 }
@@ -112,7 +112,7 @@ func (r *Replica) fit() {
 		f.unapplied = 0
 	}
 	f.live, use.Log = use.Saved, f.kept+r.unsavedLog()+use.Past
-	f.past = use.Past
+	f.past, f.keys = use.Past, use.Index
 	// The first checkpoint after a burst must find as much room as any other.
 	use.Bursting, use.Borrowed = r.Bursting(), min(f.loan, max(r.unsavedLog()-f.Log/6, 0))
 	use.Log -= use.Borrowed

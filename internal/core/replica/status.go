@@ -18,7 +18,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && (!r.remembers() || r.allLackCommitted())
 	status.AppliedTerm, status.WentBack = r.appliedTerm, r.evidence.WentBack()
 	status.LastTerm, status.LastIndex = r.log.Last()
-	status.Fence = r.highestFence()
+	status.Fence, status.KeyBytes = r.highestFence(), int64(r.footprint.keys)
 	status.Likeness, status.AlikeAtMs = r.likeness(), r.comparison.AlikeAtMs
 	sites := slices.Clone(m.VoterSites)
 	for _, learner := range m.Learners {

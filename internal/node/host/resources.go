@@ -49,10 +49,10 @@ func newResources(h *Host, replicas int) *resources {
 // window is how much of the log may be on its way to one replica: what its inbox takes while it is busy.
 func (m *resources) window() int { return m.inbox.LoneShare() }
 
-// DiskSpace describes the node's disk to those who place replicas.
+// DiskSpace describes the node's disk, and its memory for keys, to those who place replicas.
 func (h *Host) DiskSpace() *wire.Echo_Room {
 	space := h.resources.disk.Space()
-	return &wire.Echo_Room{Free: space.Free, Reserve: space.Reserve, Largest: space.Largest}
+	return &wire.Echo_Room{Free: space.Free, Reserve: space.Reserve, Largest: space.Largest, Keys: h.resources.index.Used(), KeysLimit: budget.Bytes(budget.Keys)}
 }
 
 // hushed reports whether a failover needs the machine.

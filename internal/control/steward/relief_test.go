@@ -1,0 +1,291 @@
+package steward
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	sitesPerHost, hostCores = 6, 2
+	// The kernel works so many times as long as the nodes.
+	kernelShare = 1.0
+)
+
+// hosts models the machines under a fleet. Neighbours by number share one.
+type hosts struct {
+	of    map[string]uint64
+	sites map[uint64][]string
+	// withheld is the share of a machine's time that its host takes just now.
+	withheld func(host uint64) float64
+	// siteCores is what a node without replicas uses. A follower adds as much again, and a leader three times that.
+	siteCores float64
+	// keysLimit is a site's memory for keys, and cellKeys what a cell needs.
+	keysLimit func(site string) int64
+	cellKeys  int64
+
+	meters    map[string]*wire.Meters
+	surveys   map[group.ID]*surveys
+	published map[group.ID]*wire.Survey
+	readAt    map[group.ID]time.Time
+}
+
+// newHostedFleet has cells of five sites and 34,000 records, on machines that are about half busy.
+func newHostedFleet(t testing.TB, sites ...int) *fleet {
+	base := topologytest.Fleet(sites, func(int, int) time.Duration { return 80 * time.Millisecond })
+	base.Settings.SitesPerCell = 5
+	f := newFleet(t, base)
+	f.records = 34000
+	f.hosts = &hosts{
+		of: map[string]uint64{}, sites: map[uint64][]string{}, withheld: func(uint64) float64 { return 0 }, siteCores: 0.03,
+		keysLimit: func(string) int64 { return 0 },
+		meters:    map[string]*wire.Meters{}, surveys: map[group.ID]*surveys{}, published: map[group.ID]*wire.Survey{}, readAt: map[group.ID]time.Time{},
+	}
+	for r, region := range base.Regions {
+		for i, site := range region.Sites {
+			host := uint64(1000*(r+1) + i/sitesPerHost)
+			f.hosts.of[site.Name], f.hosts.sites[host] = host, append(f.hosts.sites[host], site.Name)
+			f.hosts.meters[site.Name] = &wire.Meters{Machine: host, Cores: hostCores}
+		}
+	}
+	return f
+}
+
+// inform does what a parent's surveys do in and between its passes.
+func (h *hosts) inform(f *fleet, v *view, stats map[group.ID]*wire.Stats) {
+	if h == nil {
+		return
+	}
+	id := group.ID(v.own.Group)
+	if h.surveys[id] == nil {
+		h.surveys[id] = newSurveys()
+	}
+	if s := h.surveys[id]; f.now.Sub(h.readAt[id]) >= surveyPeriod {
+		h.readAt[id] = f.now
+		region, _ := f.base.Region(directory.Region(f.atlas.Root(), id).GetName())
+		s.takeMeters(f.now, region.SiteNames(), h.read(f, region.SiteNames()))
+		for _, quorum := range surveyedBy(id, f.atlas, f.base) {
+			s.takeSurvey(f.now, group.ID(quorum.Group), h.published[group.ID(quorum.Group)])
+		}
+	}
+	for cell, status := range v.leaders {
+		if cell.IsCell() {
+			status.KeyBytes, stats[cell].Homes[0].Bytes = h.cellKeys, 1300*f.records
+		}
+	}
+	h.surveys[id].inform(v, stats)
+	h.published[id] = v.surveys[0]
+}
+
+func (h *hosts) read(f *fleet, sites []string) []*wire.Echo {
+	own, cells := map[string]float64{}, map[string]int64{}
+	for id, g := range f.groups {
+		own[g.desired[0]] += 2 * h.siteCores
+		for _, site := range g.voters {
+			if own[site] += h.siteCores; id.IsCell() {
+				cells[site]++
+			}
+		}
+	}
+	echoes, withheld, period := make([]*wire.Echo, len(sites)), map[uint64]float64{}, surveyPeriod.Seconds()
+	for i, site := range sites {
+		host, wanted := h.of[site], 0.0
+		if _, drawn := withheld[host]; !drawn {
+			withheld[host] = h.withheld(host) * hostCores
+		}
+		for _, neighbour := range h.sites[host] {
+			wanted += (h.siteCores + own[neighbour]) * (1 + kernelShare)
+		}
+		worked, last := min(wanted, hostCores-withheld[host]), h.meters[site]
+		h.meters[site] = &wire.Meters{
+			Machine: host, Cores: hostCores, At: last.At + period, Worked: last.Worked + period*worked, Withheld: last.Withheld + period*withheld[host],
+			Own: last.Own + period*(h.siteCores+own[site])*worked/wanted,
+		}
+		if f.up(site) {
+			echoes[i] = &wire.Echo{Meters: h.meters[site], Room: &wire.Echo_Room{Free: 1 << 40, Keys: cells[site] * h.cellKeys, KeysLimit: h.keysLimit(site)}}
+		}
+	}
+	return echoes
+}
+
+// needed counts, for each machine, the voters that the loss of the first region would need.
+func (f *fleet) needed() map[uint64]int {
+	counts := map[uint64]int{}
+	for id, g := range f.groups {
+		for _, site := range g.voters {
+			if id.IsCell() && id.RegionNumber() == 1 && f.base.RegionOf(site) != "r0" {
+				counts[f.hosts.of[site]]++
+			}
+		}
+	}
+	return counts
+}
+
+// seats lists every cell's desired voters.
+func (f *fleet) seats() map[seat]bool {
+	all := map[seat]bool{}
+	for id, g := range f.groups {
+		for _, site := range g.desired {
+			all[seat{id, site}] = true
+		}
+	}
+	return all
+}
+
+// copiesIn runs the fleet, and counts the replicas that it makes.
+func (f *fleet) copiesIn(duration time.Duration) (copies int) {
+	for end := f.now.Add(duration); f.now.Before(end); {
+		before := f.seats()
+		f.run(passPeriod)
+		for s := range f.seats() {
+			if !before[s] {
+				copies++
+			}
+		}
+	}
+	return copies
+}
+
+func everyFifth(host uint64) bool { return host%5 == 2 }
+
+// wandering withholds half of every fifth machine's time and a tenth of the others', give or take most of that.
+func wandering() func(uint64) float64 {
+	random := rand.New(rand.NewPCG(1, 2))
+	return func(host uint64) float64 {
+		if everyFifth(host) {
+			return 0.3 + 0.4*random.Float64()
+		}
+		return 0.2 * random.Float64()
+	}
+}
+
+func TestSlowMachinesShedTheVotersThatALossNeedsAndTheFleetComesToRest(t *testing.T) {
+	f := newHostedFleet(t, 60, 114, 114, 114)
+	f.hosts.withheld = wandering()
+	onSlow := func() (voters int) {
+		for host, count := range f.needed() {
+			if everyFifth(host) {
+				voters += count
+			}
+		}
+		return voters
+	}
+	ledFromSlow := func() (cells int) {
+		for id, g := range f.groups {
+			if id.IsCell() && everyFifth(f.hosts.of[g.desired[0]]) {
+				cells++
+			}
+		}
+		return cells
+	}
+	voters, leaders := onSlow(), ledFromSlow()
+	early := f.copiesIn(time.Minute)
+	require.Less(t, onSlow(), voters/4)
+	require.Less(t, ledFromSlow(), leaders/4)
+	late := f.copiesIn(2 * time.Minute)
+	require.Zero(t, onSlow())
+	f.requireVoters(5)
+	afterwards := f.copiesIn(20 * time.Minute)
+	t.Logf("%d seats; copies: %d in the first minute, %d in the next two, %d in the next twenty", len(f.seats()), early, late, afterwards)
+	require.Less(t, afterwards, len(f.seats())/20)
+	f.requireRest()
+}
+
+func TestTheVotersThatOneLossNeedsLeaveASharedMachine(t *testing.T) {
+	f := newHostedFleet(t, 60, 114, 114, 114)
+	most := func() (most int) {
+		for _, count := range f.needed() {
+			most = max(most, count)
+		}
+		return most
+	}
+	require.Greater(t, most(), 1)
+	f.run(3 * time.Minute)
+	require.Equal(t, 1, most())
+	f.requireRest()
+}
+
+func TestNoVoterMovesWhileEveryMachineIsFull(t *testing.T) {
+	f := newHostedFleet(t, 30, 30, 30)
+	f.hosts.withheld, f.hosts.siteCores = wandering(), 0.15
+	require.Zero(t, f.copiesIn(10*time.Minute))
+}
+
+func TestAMachineThatIsSlowForAMomentKeepsItsVoters(t *testing.T) {
+	f := newHostedFleet(t, 30, 30, 30)
+	f.run(5 * time.Minute)
+	f.hosts.withheld = func(host uint64) float64 { return 0.7 * float64(host%2) }
+	copies := f.copiesIn(surveyPeriod)
+	f.hosts.withheld = func(uint64) float64 { return 0 }
+	require.Zero(t, copies+f.copiesIn(2*time.Minute))
+}
+
+func TestMachinesThatTakeTurnsAtBeingSlowMoveVotersEverMoreSeldom(t *testing.T) {
+	f := newHostedFleet(t, 30, 30, 30)
+	f.hosts.withheld = func(host uint64) float64 { return 0.6 * float64((host+uint64(f.now.Unix()/150))%2) }
+	first := f.copiesIn(10 * time.Minute)
+	f.run(40 * time.Minute)
+	last := f.copiesIn(10 * time.Minute)
+	t.Logf("%d seats; %d copies in the first ten minutes, %d in the sixth", len(f.seats()), first, last)
+	require.Less(t, last, first/2)
+}
+
+func TestReliefWaitsForAnotherRegionsFailover(t *testing.T) {
+	f := newHostedFleet(t, 30, 30, 30)
+	f.hosts.withheld = wandering()
+	failOver := func(on bool) {
+		for id, g := range f.groups {
+			g.failingOver = on && id.IsCell() && id.RegionNumber() == 1
+		}
+	}
+	failOver(true)
+	require.Zero(t, f.copiesIn(time.Minute))
+	failOver(false)
+	require.Positive(t, f.copiesIn(time.Minute))
+}
+
+func TestRepairTakesNoSiteThatLacksTheMemory(t *testing.T) {
+	for _, large := range []int{0, 1} {
+		f := newHostedFleet(t, 5, 2, 2)
+		g, home := f.groups[firstCell], f.base.Regions[0].SiteNames()
+		small := slices.DeleteFunc(home, func(site string) bool { return slices.Contains(g.voters, site) })[large:]
+		small = append(small, slices.DeleteFunc(f.base.Regions[2].SiteNames(), func(site string) bool { return slices.Contains(g.voters, site) })...)
+		f.hosts.cellKeys, f.hosts.keysLimit = 100, func(site string) int64 {
+			if slices.Contains(small, site) {
+				return 90
+			}
+			return 1000
+		}
+		f.stop(g.voters[1])
+		for range 60 {
+			f.run(passPeriod)
+			require.False(t, slices.ContainsFunc(g.desired, func(site string) bool { return slices.Contains(small, site) }), "%v", g.desired)
+		}
+		require.Len(t, f.able(firstCell), len(g.desired)-1+large)
+	}
+}
+
+func TestAReplicaLeavesASiteWhoseMemoryItOverdraws(t *testing.T) {
+	f := newHostedFleet(t, 10, 10, 10)
+	small := f.groups[firstCell].voters[3]
+	f.hosts.cellKeys, f.hosts.keysLimit = 100, func(site string) int64 {
+		if site == small {
+			return 90
+		}
+		return 1000
+	}
+	f.run(2 * time.Minute)
+	for id, g := range f.groups {
+		require.False(t, id.IsCell() && slices.Contains(g.voters, small), id)
+	}
+	f.run(3 * time.Minute)
+	f.requireRest()
+}

@@ -1,0 +1,186 @@
+package steward
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/placement"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+// A region's steward reads the meters of its own sites, and fetches the surveys of the regions where its
+// groups may vote. So a site answers one probe in each period, however many regions and cells the fleet has.
+
+const (
+	surveyPeriod = 4 * time.Second
+	// A site that has not answered for reportLasts is left out. A region's sites are believed for
+	// surveyLasts, which bridges a change of its steward.
+	reportLasts, surveyLasts = 15 * time.Second, time.Minute
+	// A failover holds back the moves of healthy groups for so long, if it is of one in largeFailover of a region's cells.
+	// So does a region that stops answering, since its cells are about to fail over.
+	failoverLasts = 15 * time.Second
+	largeFailover = 4
+)
+
+// surveys is what a parent has heard of sites and cells. It is safe for concurrent use.
+type surveys struct {
+	mu     sync.Mutex
+	sites  map[string]*gaugedSite
+	others map[group.ID]*fetchedSurvey
+	// measuredFrom is when the first meters were read, and measuredTo the last.
+	measuredFrom, measuredTo time.Time
+	// failedOverAt is when the parent's own cells were last failing over, and disturbedAt any others.
+	failedOverAt, disturbedAt time.Time
+}
+
+type gaugedSite struct {
+	gauge   placement.Gauge
+	room    *wire.Echo_Room
+	heardAt time.Time
+}
+
+type fetchedSurvey struct {
+	*wire.Survey
+	// at is when the sites were measured. Missed says that the last fetch failed.
+	at     time.Time
+	missed bool
+}
+
+func newSurveys() *surveys {
+	return &surveys{sites: map[string]*gaugedSite{}, others: map[group.ID]*fetchedSurvey{}}
+}
+
+// Survey returns what the node knows as the leader of a region quorum, or nil. It must not be changed.
+func (s *Steward) Survey(id group.ID) *wire.Survey {
+	stored, _ := s.surveys.Load(id)
+	survey, _ := stored.(*wire.Survey)
+	return survey
+}
+
+// readMeters keeps reading those of the region's sites, unless the region is lost.
+func (p *parent) readMeters(ctx context.Context) {
+	for live := true; live; live = sleep.For(ctx, sleep.ToBeat(surveyPeriod)) {
+		region, _ := p.Topology().Region(directory.Region(p.Maps.Atlas().Root(), p.id).GetName())
+		sites := region.SiteNames()
+		votesAtHome := func(status *wire.ReplicaStatus) bool {
+			return group.ID(status.Group) == p.id && slices.ContainsFunc(probe.Able(status), func(site string) bool { return slices.Contains(sites, site) })
+		}
+		if slices.ContainsFunc(p.Host.Replicas(), votesAtHome) {
+			echoes := p.Prober.ReadMeters(ctx, sites)
+			p.surveyed.takeMeters(time.Now(), sites, echoes)
+		}
+	}
+}
+
+// fetchSurveys keeps fetching those of other regions.
+func (p *parent) fetchSurveys(ctx context.Context) {
+	for live := true; live; live = sleep.For(ctx, sleep.ToBeat(surveyPeriod)) {
+		var all sync.WaitGroup
+		for _, quorum := range surveyedBy(p.id, p.Maps.Atlas(), p.Topology()) {
+			all.Go(func() {
+				survey := p.Prober.FetchSurvey(ctx, quorum)
+				p.surveyed.takeSurvey(time.Now(), group.ID(quorum.Group), survey)
+			})
+		}
+		all.Wait()
+	}
+}
+
+func (s *surveys) takeMeters(now time.Time, sites []string, echoes []*wire.Echo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Sub(s.measuredTo) > surveyLasts {
+		s.measuredFrom = now
+	}
+	s.measuredTo = now
+	for i, echo := range echoes {
+		if echo == nil {
+			continue
+		}
+		site := s.sites[sites[i]]
+		if site == nil {
+			site = &gaugedSite{}
+			s.sites[sites[i]] = site
+		}
+		if site.room, site.heardAt = echo.Room, now; echo.Meters != nil {
+			site.gauge.Take(echo.Meters)
+		}
+	}
+	maps.DeleteFunc(s.sites, func(_ string, site *gaugedSite) bool { return now.Sub(site.heardAt) > surveyLasts })
+}
+
+// takeSurvey takes nil for a fetch that has failed.
+func (s *surveys) takeSurvey(now time.Time, region group.ID, survey *wire.Survey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.others[region]
+	if survey.GetFailingOver() || survey == nil && last != nil && !last.missed {
+		s.disturbedAt = now
+	}
+	switch {
+	case last != nil && !survey.GetMeasured() && last.Measured && now.Sub(last.at) < surveyLasts:
+		last.missed = survey == nil
+	case survey == nil:
+		delete(s.others, region)
+	default:
+		s.others[region] = &fetchedSurvey{Survey: survey, at: now}
+	}
+}
+
+// inform gives a view the parent's own survey, and then the others.
+func (s *surveys) inform(v *view, stats map[group.ID]*wire.Stats) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := &wire.Survey{Measured: s.measuredTo.Sub(s.measuredFrom) > placement.JudgedAfter}
+	for _, name := range slices.Sorted(maps.Keys(s.sites)) {
+		if site := s.sites[name]; v.now.Sub(site.heardAt) <= reportLasts {
+			report := site.gauge.Report()
+			report.Name, report.Room = name, site.room
+			own.Sites = append(own.Sites, report)
+		}
+	}
+	failingOver := 0
+	for _, quorum := range v.own.Quorums {
+		id := group.ID(quorum.Group)
+		if !id.IsCell() {
+			continue
+		}
+		own.Cells = append(own.Cells, placement.SurveyCell(id, stats[id], v.leaders[id]))
+		if v.leaders[id].GetFailingOver() {
+			failingOver++
+		}
+	}
+	if own.FailingOver = failingOver > 0 && failingOver*largeFailover >= len(own.Cells); own.FailingOver {
+		s.failedOverAt = v.now
+	}
+	// Others must not miss it between two fetches.
+	own.FailingOver = v.now.Sub(s.failedOverAt) < 2*surveyPeriod
+	v.surveys, v.disturbed = []*wire.Survey{own}, v.now.Sub(s.failedOverAt) < failoverLasts || v.now.Sub(s.disturbedAt) < failoverLasts
+	for _, region := range slices.Sorted(maps.Keys(s.others)) {
+		v.surveys = append(v.surveys, s.others[region].Survey)
+	}
+}
+
+// surveyedBy lists the quorums of the other regions in which a parent may place voters.
+func surveyedBy(parent group.ID, atlas directory.Atlas, fleet *topology.Topology) (quorums []*wire.Quorum) {
+	var near []string
+	if home := directory.Region(atlas.Root(), parent); home != nil {
+		near = placement.Rank(fleet, home.Name)
+		near = near[:min(len(near), exploredRegions)]
+	}
+	for _, region := range atlas.Regions() {
+		quorum := directory.Quorum(atlas.Root(), group.ID(region.Group))
+		if group.ID(region.Group) != parent && quorum != nil && !quorum.Creating && (parent == group.Root || slices.Contains(near, region.Name)) {
+			quorums = append(quorums, quorum)
+		}
+	}
+	return quorums
+}

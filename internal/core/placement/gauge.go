@@ -1,0 +1,84 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A mean follows its meter within about so many seconds. Time that a site is denied is
+	// forgotten far more slowly, so that a machine which is slow now and then counts as slow.
+	followSeconds, forgetSeconds = 12, 90
+	// JudgedAfter is how long a site is watched before its means count.
+	JudgedAfter = 11 * time.Second
+	// A reading counts for no more than so many seconds, however long ago the last one was.
+	longestReading = 6
+)
+
+// Gauge turns readings of one site's meters into recent means.
+type Gauge struct {
+	last    *wire.Meters
+	means   *wire.Survey_Site
+	watched float64
+	// withheld has the last readings of that. Their median counts, so that one bad moment is not remembered.
+	withheld []float64
+}
+
+// Take adds a reading. A node that has started again, or on other cores, is watched afresh.
+func (g *Gauge) Take(now *wire.Meters) {
+	last := g.last
+	g.last = now
+	if last == nil || now.At <= last.At || now.Own < last.Own || now.Machine != last.Machine {
+		*g = Gauge{last: now, means: &wire.Survey_Site{}}
+		return
+	}
+	elapsed := now.At - last.At
+	counted := min(elapsed, longestReading)
+	g.watched += counted
+	quick, slow := 1-math.Exp(-counted/followSeconds), 1-math.Exp(-counted/forgetSeconds)
+	// The first readings make a plain mean.
+	plain := counted / g.watched
+	follow := func(mean *float32, value, rise, fall float64) {
+		if value < float64(*mean) {
+			rise = fall
+		}
+		*mean += float32(rise * (max(value, 0) - float64(*mean)))
+	}
+	m, usual := g.means, max(quick, plain)
+	follow(&m.Worked, (now.Worked-last.Worked)/elapsed, usual, usual)
+	follow(&m.Own, (now.Own-last.Own)/elapsed, usual, usual)
+	follow(&m.Sent, (float64(now.Sent)-float64(last.Sent))/elapsed, usual, usual)
+	g.withheld = append(g.withheld[max(len(g.withheld)-2, 0):], (now.Withheld-last.Withheld)/elapsed)
+	follow(&m.Withheld, slices.Sorted(slices.Values(g.withheld))[(len(g.withheld)-1)/2], usual, max(slow, plain))
+	heldBack := 0.0
+	if now.HeldBack {
+		heldBack = 1
+	}
+	follow(&m.HeldBack, heldBack, quick, slow)
+}
+
+// Report returns the means, which have no cores while it is too early to tell. A site
+// that cannot see its machine counts as having one core to itself.
+func (g *Gauge) Report() *wire.Survey_Site {
+	if g.watched < JudgedAfter.Seconds() {
+		return &wire.Survey_Site{Machine: g.last.GetMachine()}
+	}
+	report := proto.CloneOf(g.means)
+	report.Machine, report.Cores, report.Quota, report.Link = g.last.Machine, max(g.last.Cores, 1), g.last.Quota, g.last.Link
+	return report
+}
+
+// SurveyCell describes a cell by its statistics and its leader's status. Either may be nil.
+func SurveyCell(id group.ID, stats *wire.Stats, leader *wire.ReplicaStatus) *wire.Survey_Cell {
+	cell := &wire.Survey_Cell{Group: uint64(id), Keys: leader.GetKeyBytes()}
+	for _, home := range stats.GetHomes() {
+		cell.Records, cell.Bytes = cell.Records+home.Records, cell.Bytes+home.Bytes
+	}
+	return cell
+}

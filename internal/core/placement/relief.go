@@ -1,0 +1,141 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"example.com/kestrel/internal/core/group"
+)
+
+const (
+	// A voter is copied to another machine only if what it adds to the sum falls to one part in worthFactor, and by
+	// worthSeconds for each unit of its work. Measurements wander by less, so the moves come to an end.
+	worthFactor  = 2
+	worthSeconds = 0.3
+	// A failover ends with its slowest cell, so a voter that one needs moves for less.
+	neededFactor = 1.5
+	// Two voters of a region change ranks, which copies nothing, if their machines' paces differ by this factor.
+	rankFactor = 1.5
+
+	// Keys may fill these shares of a site's memory for them: after a healthy group's move, and after a repair that
+	// has no better site. Above the second, replicas leave if they fill the third.
+	roomyKeys, tightKeys, bulkyKeys = 0.8, 0.95, 0.05
+	// overdraftGain puts the moves that reopen cells before all others.
+	overdraftGain = 1e9
+)
+
+// Holds reports whether a site has ample memory for a new replica of a group. One that has not said is taken to.
+func (p *Planner) Holds(id group.ID, site string) bool { return p.waits.holds(id, site, roomyKeys) }
+
+// JustHolds reports whether the replica would fit at all. A cell that has filled its voters fits an empty site of their size.
+func (p *Planner) JustHolds(id group.ID, site string) bool {
+	w := p.waits
+	return w.holds(id, site, tightKeys) || w.holds(id, site, 1+bulkyKeys) && float64(w.keysAt(site)) < bulkyKeys*float64(w.cells[id].GetKeys())
+}
+
+func (w *waits) keysAt(site string) int64 { return max(w.rooms[site].GetKeys(), w.keys[site]) }
+
+func (w *waits) holds(id group.ID, site string, share float64) bool {
+	limit := w.rooms[site].GetKeysLimit()
+	return limit == 0 || float64(w.keysAt(site)+w.cells[id].GetKeys()) <= share*float64(limit)
+}
+
+// overdraws reports whether a group's replica is one reason why a site's cells refuse new records, or soon will.
+func (w *waits) overdraws(id group.ID, site string) bool {
+	limit := float64(w.rooms[site].GetKeysLimit())
+	return limit > 0 && float64(w.keys[site]) > tightKeys*limit && float64(w.cells[id].GetKeys()) > bulkyKeys*limit
+}
+
+// Relieved returns better voters for a counted group, and by how much they lower the sum, or else the same voters.
+// It moves voters from sites that lack the memory, and from machines where their work would wait long, to usable
+// sites of the same region that have both to spare. A majority stays in place.
+func (p *Planner) Relieved(id group.ID, voters []string, usable func(site string) bool) (next []string, gain float64) {
+	w := p.waits
+	if !Movable(len(voters)) || w.fleet == nil {
+		return voters, 0
+	}
+	next = voters
+	for range max(minority(len(voters)), 1) {
+		at, site, gained := p.bestMove(id, next, voters, usable)
+		if site == "" {
+			break
+		}
+		moved := replaced(next, at, site)
+		w.count(id, next, -1)
+		w.count(id, moved, 1)
+		next, gain = moved, gain+gained
+	}
+	moved := next
+	if reranked := w.reranked(next); !slices.Equal(reranked, next) {
+		if more := w.gain(id, next, reranked); more > worthSeconds*(leastWork+followerWork*w.burst(id)) {
+			next, gain = reranked, gain+more
+		}
+	}
+	w.count(id, moved, -1)
+	w.count(id, voters, 1)
+	return next, gain
+}
+
+// bestMove finds the one move of a first voter that gains most. The site is empty if none is worth it.
+func (p *Planner) bestMove(id group.ID, voters, first []string, usable func(site string) bool) (at int, to string, gain float64) {
+	w := p.waits
+	for i, s := range w.seats(id, voters) {
+		if voters[i] != first[i] {
+			continue
+		}
+		saved, most := 0.0, math.Inf(1)
+		if from := w.machines[voters[i]]; from != nil {
+			saved = -from.cost(s, -1)
+		}
+		factor := float64(worthFactor)
+		if s.burst > s.calm {
+			factor = neededFactor
+		}
+		if w.overdraws(id, voters[i]) {
+			saved += overdraftGain
+		} else if most = min(saved/factor, saved-worthSeconds*s.weight()); most <= 0 || saved <= gain {
+			continue
+		}
+		if site, cost := p.bestSite(id, voters, i, s, most, usable); site != "" && saved-cost > gain {
+			at, to, gain = i, site, saved-cost
+		}
+	}
+	return at, to, gain
+}
+
+// bestSite finds where a seat would add least to the sum, if that is no more than some cost. Any cost will do for a
+// seat that must leave.
+func (p *Planner) bestSite(id group.ID, voters []string, at int, s seat, most float64, usable func(site string) bool) (best string, least float64) {
+	w, pressed := p.waits, math.IsInf(most, 1)
+	region, _ := p.fleet.Region(p.fleet.RegionOf(voters[at]))
+	for _, site := range region.Sites {
+		m, cost := w.machines[site.Name], 0.0
+		if m != nil {
+			cost = m.cost(s, 1)
+		}
+		if !pressed && (m == nil || cost > most || !m.hasTime(s.cores)) || best != "" && cost > least {
+			continue
+		}
+		taken := func(voter string) bool { return voter == site.Name || !pressed && w.machines[voter] == m }
+		if slices.ContainsFunc(voters, taken) || !pressed && p.load(site.Name) >= proxyDuty || !p.Holds(id, site.Name) || !usable(site.Name) {
+			continue
+		}
+		if best == "" || cmp.Or(cmp.Compare(cost, least), p.load(site.Name)-p.load(best), cmp.Compare(tieBreak(id, site.Name), tieBreak(id, best))) < 0 {
+			best, least = site.Name, cost
+		}
+	}
+	return best, least
+}
+
+// reranked puts first, in each region, a voter whose machine is clearly the quicker. It leads, or would.
+func (w *waits) reranked(voters []string) []string {
+	next := slices.Clone(voters)
+	for i := 1; i < len(next); i++ {
+		first, second := w.machines[next[i-1]], w.machines[next[i]]
+		if first != nil && second != nil && w.fleet.RegionOf(next[i-1]) == w.fleet.RegionOf(next[i]) && second.pace(0) > rankFactor*first.pace(0) {
+			next[i-1], next[i] = next[i], next[i-1]
+		}
+	}
+	return next
+}
