@@ -14,6 +14,9 @@ import (
 // until the group has stayed put for as long. So machines that take turns at being slow cannot keep it moving.
 const firstRest, longestRest = 15 * time.Second, 16 * time.Minute
 
+// restedAfter is how long a parent must have had no voter to move before it counts as at rest.
+const restedAfter = 30 * time.Second
+
 // relief is a group's last move to quicker machines.
 type relief struct {
 	at   time.Time
@@ -22,6 +25,9 @@ type relief struct {
 
 // learn gives the planner the surveys. A site's own recent word of its room comes before theirs.
 func (r *repairer) learn(v *view) {
+	if r.stirredAt.IsZero() || v.disturbed {
+		r.stirredAt = v.now
+	}
 	for _, survey := range v.surveys {
 		for _, site := range survey.Sites {
 			if site.Room != nil && !r.scout.answers(v.now, site.Name) {
@@ -42,7 +48,7 @@ func (r *repairer) relieved(v *view, quorum *wire.Quorum) ([]string, float64) {
 		return current, 0
 	}
 	bytes := v.bytes(id)
-	return v.planner.Relieved(id, current, func(site string) bool {
+	return v.planner.Relieved(id, current, v.now.Sub(r.stirredAt) > restedAfter, func(site string) bool {
 		return v.open[site] && !r.scout.doubts(v.now, site) && r.scout.hasSpace(site, bytes)
 	})
 }
@@ -57,6 +63,7 @@ func (r *repairer) holdsBack(v *view, id group.ID) bool {
 }
 
 func (r *repairer) noteRelief(now time.Time, id group.ID) {
+	r.stirredAt = now
 	last := r.reliefs[id]
 	if now.Sub(last.at) > last.rest+longestRest {
 		last.rest = 0

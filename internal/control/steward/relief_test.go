@@ -193,9 +193,9 @@ func TestSlowMachinesShedTheVotersThatALossNeedsAndTheFleetComesToRest(t *testin
 	late := f.copiesIn(2 * time.Minute)
 	require.Zero(t, onSlow())
 	f.requireVoters(5)
-	afterwards := f.copiesIn(20 * time.Minute)
-	t.Logf("%d seats; copies: %d in the first minute, %d in the next two, %d in the next twenty", len(f.seats()), early, late, afterwards)
-	require.Less(t, afterwards, len(f.seats())/20)
+	afterwards := f.copiesIn(10 * time.Minute)
+	t.Logf("%d seats; copies: %d in the first minute, %d in the next two, %d in the next ten", len(f.seats()), early, late, afterwards)
+	require.Less(t, afterwards, len(f.seats())/50)
 	f.requireRest()
 }
 

@@ -15,6 +15,8 @@ const (
 	worthSeconds = 0.3
 	// A failover ends with its slowest cell, so a voter that one needs moves for less.
 	neededFactor = 1.5
+	// Among many voters, some are always just short of those factors. Groups that have come to rest need this much more.
+	restedFactor = 1.4
 	// Two voters of a region change ranks, which copies nothing, if their machines' paces differ by this factor.
 	rankFactor = 1.5
 
@@ -49,15 +51,18 @@ func (w *waits) overdraws(id group.ID, site string) bool {
 
 // Relieved returns better voters for a counted group, and by how much they lower the sum, or else the same voters.
 // It moves voters from sites that lack the memory, and from machines where their work would wait long, to usable
-// sites of the same region that have both to spare. A majority stays in place.
-func (p *Planner) Relieved(id group.ID, voters []string, usable func(site string) bool) (next []string, gain float64) {
+// sites of the same region that have both to spare. A majority stays in place. Rested says that no voter has moved lately.
+func (p *Planner) Relieved(id group.ID, voters []string, rested bool, usable func(site string) bool) (next []string, gain float64) {
 	w := p.waits
 	if !Movable(len(voters)) || w.fleet == nil {
 		return voters, 0
 	}
-	next = voters
+	next, margin := voters, 1.0
+	if rested {
+		margin = restedFactor
+	}
 	for range max(minority(len(voters)), 1) {
-		at, site, gained := p.bestMove(id, next, voters, usable)
+		at, site, gained := p.bestMove(id, next, voters, margin, usable)
 		if site == "" {
 			break
 		}
@@ -67,7 +72,7 @@ func (p *Planner) Relieved(id group.ID, voters []string, usable func(site string
 		next, gain = moved, gain+gained
 	}
 	moved := next
-	if reranked := w.reranked(next); !slices.Equal(reranked, next) {
+	if reranked := w.reranked(next, margin); !slices.Equal(reranked, next) {
 		if more := w.gain(id, next, reranked); more > worthSeconds*(leastWork+followerWork*w.burst(id)) {
 			next, gain = reranked, gain+more
 		}
@@ -78,7 +83,7 @@ func (p *Planner) Relieved(id group.ID, voters []string, usable func(site string
 }
 
 // bestMove finds the one move of a first voter that gains most. The site is empty if none is worth it.
-func (p *Planner) bestMove(id group.ID, voters, first []string, usable func(site string) bool) (at int, to string, gain float64) {
+func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, usable func(site string) bool) (at int, to string, gain float64) {
 	w := p.waits
 	for i, s := range w.seats(id, voters) {
 		if voters[i] != first[i] {
@@ -94,7 +99,7 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, usable func(site
 		}
 		if w.overdraws(id, voters[i]) {
 			saved += overdraftGain
-		} else if most = min(saved/factor, saved-worthSeconds*s.weight()); most <= 0 || saved <= gain {
+		} else if most = min(saved/(margin*factor), saved-worthSeconds*s.weight()); most <= 0 || saved <= gain {
 			continue
 		}
 		if site, cost := p.bestSite(id, voters, i, s, most, usable); site != "" && saved-cost > gain {
@@ -129,11 +134,11 @@ func (p *Planner) bestSite(id group.ID, voters []string, at int, s seat, most fl
 }
 
 // reranked puts first, in each region, a voter whose machine is clearly the quicker. It leads, or would.
-func (w *waits) reranked(voters []string) []string {
+func (w *waits) reranked(voters []string, margin float64) []string {
 	next := slices.Clone(voters)
 	for i := 1; i < len(next); i++ {
 		first, second := w.machines[next[i-1]], w.machines[next[i]]
-		if first != nil && second != nil && w.fleet.RegionOf(next[i-1]) == w.fleet.RegionOf(next[i]) && second.pace(0) > rankFactor*first.pace(0) {
+		if first != nil && second != nil && w.fleet.RegionOf(next[i-1]) == w.fleet.RegionOf(next[i]) && second.pace(0) > margin*rankFactor*first.pace(0) {
 			next[i-1], next[i] = next[i], next[i-1]
 		}
 	}
