@@ -2459,10 +2459,12 @@ type Survey_Site struct {
 	Withheld float32 `protobuf:"fixed32,6,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	Own      float32 `protobuf:"fixed32,7,opt,name=own,proto3" json:"own,omitempty"`
 	// A share of the time.
-	HeldBack      float32    `protobuf:"fixed32,8,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
-	Sent          float32    `protobuf:"fixed32,9,opt,name=sent,proto3" json:"sent,omitempty"`
-	Link          float32    `protobuf:"fixed32,10,opt,name=link,proto3" json:"link,omitempty"`
-	Room          *Echo_Room `protobuf:"bytes,11,opt,name=room,proto3" json:"room,omitempty"`
+	HeldBack float32    `protobuf:"fixed32,8,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	Sent     float32    `protobuf:"fixed32,9,opt,name=sent,proto3" json:"sent,omitempty"`
+	Link     float32    `protobuf:"fixed32,10,opt,name=link,proto3" json:"link,omitempty"`
+	Room     *Echo_Room `protobuf:"bytes,11,opt,name=room,proto3" json:"room,omitempty"`
+	// What the site should have cost by its replicas, as a multiple of one that has none.
+	Shares        float32 `protobuf:"fixed32,12,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2574,13 +2576,22 @@ func (x *Survey_Site) GetRoom() *Echo_Room {
 	return nil
 }
 
+func (x *Survey_Site) GetShares() float32 {
+	if x != nil {
+		return x.Shares
+	}
+	return 0
+}
+
 type Survey_Cell struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The size of the values, and the memory that each replica needs for the keys.
-	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Keys          int64  `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	Bytes uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Keys  int64  `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Its events a second.
+	Rate          float32 `protobuf:"fixed32,5,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2639,6 +2650,13 @@ func (x *Survey_Cell) GetBytes() uint64 {
 func (x *Survey_Cell) GetKeys() int64 {
 	if x != nil {
 		return x.Keys
+	}
+	return 0
+}
+
+func (x *Survey_Cell) GetRate() float32 {
+	if x != nil {
+		return x.Rate
 	}
 	return 0
 }
@@ -2872,13 +2890,13 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\theld_back\x18\b \x01(\bR\bheldBack\x12\x12\n" +
 	"\x04sent\x18\t \x01(\x04R\x04sent\x12\x12\n" +
 	"\x04link\x18\n" +
-	" \x01(\x02R\x04link\"\xcc\x04\n" +
+	" \x01(\x02R\x04link\"\xf8\x04\n" +
 	"\x06Survey\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.kestrel.wire.Survey.SiteR\x05sites\x12/\n" +
 	"\x05cells\x18\x02 \x03(\v2\x19.kestrel.wire.Survey.CellR\x05cells\x12!\n" +
 	"\ffailing_over\x18\x03 \x01(\bR\vfailingOver\x12$\n" +
 	"\x0evoters_to_move\x18\x04 \x01(\rR\fvotersToMove\x12\x1a\n" +
-	"\bmeasured\x18\x05 \x01(\bR\bmeasured\x1a\x98\x02\n" +
+	"\bmeasured\x18\x05 \x01(\bR\bmeasured\x1a\xb0\x02\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\x06R\amachine\x12\x14\n" +
@@ -2891,12 +2909,14 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04sent\x18\t \x01(\x02R\x04sent\x12\x12\n" +
 	"\x04link\x18\n" +
 	" \x01(\x02R\x04link\x12+\n" +
-	"\x04room\x18\v \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x1a`\n" +
+	"\x04room\x18\v \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x12\x16\n" +
+	"\x06shares\x18\f \x01(\x02R\x06shares\x1at\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x12\n" +
-	"\x04keys\x18\x04 \x01(\x03R\x04keysB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x04keys\x18\x04 \x01(\x03R\x04keys\x12\x12\n" +
+	"\x04rate\x18\x05 \x01(\x02R\x04rateB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_directory_proto_rawDescOnce sync.Once

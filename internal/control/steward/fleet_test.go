@@ -157,6 +157,7 @@ func (f *fleet) pass(id group.ID) {
 	v := newView(f.now, f.atlas, own, f.base, leaders)
 	f.hosts.inform(f, v, stats)
 	change := r.planChange(v, stats)
+	f.hosts.publish(v)
 	for _, site := range r.scout.due(f.now) {
 		r.scout.record(f.now, site, f.base.RegionOf(site), f.up(site))
 	}

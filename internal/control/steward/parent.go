@@ -111,8 +111,7 @@ func (p *parent) pass(ctx context.Context) error {
 	}
 	p.surveyed.inform(v, p.stats)
 	change := p.repairer.planChange(v, p.stats)
-	v.surveys[0].VotersToMove = uint32(v.toMove)
-	p.surveys.Store(p.id, v.surveys[0])
+	p.surveys.Store(p.id, p.surveyed.conclude(v))
 	if p.wantedCells > len(own.Quorums) && p.wantedCells > int(own.LeastCells) {
 		change.LeastCells = uint32(p.wantedCells)
 	}

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -35,6 +36,9 @@ type surveys struct {
 	mu     sync.Mutex
 	sites  map[string]*gaugedSite
 	others map[group.ID]*fetchedSurvey
+	// shares is what each site's replicas should cost, as of the last pass.
+	shares map[string]float64
+	rates  map[group.ID]*eventRate
 	// measuredFrom is when the first meters were read, and measuredTo the last.
 	measuredFrom, measuredTo time.Time
 	// failedOverAt is when the parent's own cells were last failing over, and disturbedAt any others.
@@ -55,7 +59,7 @@ type fetchedSurvey struct {
 }
 
 func newSurveys() *surveys {
-	return &surveys{sites: map[string]*gaugedSite{}, others: map[group.ID]*fetchedSurvey{}}
+	return &surveys{sites: map[string]*gaugedSite{}, others: map[group.ID]*fetchedSurvey{}, rates: map[group.ID]*eventRate{}}
 }
 
 // Survey returns what the node knows as the leader of a region quorum, or nil. It must not be changed.
@@ -111,7 +115,7 @@ func (s *surveys) takeMeters(now time.Time, sites []string, echoes []*wire.Echo)
 			s.sites[sites[i]] = site
 		}
 		if site.room, site.heardAt = echo.Room, now; echo.Meters != nil {
-			site.gauge.Take(echo.Meters)
+			site.gauge.Take(echo.Meters, 1+s.shares[sites[i]])
 		}
 	}
 	maps.DeleteFunc(s.sites, func(_ string, site *gaugedSite) bool { return now.Sub(site.heardAt) > surveyLasts })
@@ -153,7 +157,7 @@ func (s *surveys) inform(v *view, stats map[group.ID]*wire.Stats) {
 		if !id.IsCell() {
 			continue
 		}
-		own.Cells = append(own.Cells, placement.SurveyCell(id, stats[id], v.leaders[id]))
+		own.Cells = append(own.Cells, s.describeCell(v, id, stats[id]))
 		if v.leaders[id].GetFailingOver() {
 			failingOver++
 		}
@@ -167,6 +171,63 @@ func (s *surveys) inform(v *view, stats map[group.ID]*wire.Stats) {
 	for _, region := range slices.Sorted(maps.Keys(s.others)) {
 		v.surveys = append(v.surveys, s.others[region].Survey)
 	}
+}
+
+// eventRate follows a cell's events a second.
+type eventRate struct {
+	stats *wire.Stats
+	at    time.Time
+	rate  float64
+}
+
+// take counts home by home, since homes come and go with their events.
+func (e *eventRate) take(now time.Time, stats *wire.Stats) {
+	if stats == e.stats || now.Sub(e.at) < surveyPeriod {
+		return
+	}
+	before, events := map[string]uint64{}, uint64(0)
+	for _, home := range e.stats.GetHomes() {
+		before[home.Name] = home.Revision
+	}
+	for _, home := range stats.GetHomes() {
+		if was, known := before[home.Name]; known && was > 0 && home.Revision > was {
+			events += home.Revision - was
+		}
+	}
+	rate := float64(events) / now.Sub(e.at).Seconds()
+	e.stats, e.at, e.rate = stats, now, (cmp.Or(e.rate, rate)+rate)/2
+}
+
+func (s *surveys) describeCell(v *view, id group.ID, stats *wire.Stats) *wire.Survey_Cell {
+	if s.rates[id] == nil {
+		s.rates[id] = &eventRate{}
+	}
+	s.rates[id].take(v.now, stats)
+	cell := &wire.Survey_Cell{Group: uint64(id), Keys: v.leaders[id].GetKeyBytes(), Rate: float32(s.rates[id].rate)}
+	for _, home := range stats.GetHomes() {
+		cell.Records, cell.Bytes = cell.Records+home.Records, cell.Bytes+home.Bytes
+	}
+	return cell
+}
+
+// conclude takes what the plan has worked out, and returns the parent's own survey.
+func (s *surveys) conclude(v *view) *wire.Survey {
+	shares := v.planner.Shares(func(yield func(group.ID, []string) bool) {
+		for _, placed := range v.atlas.Groups() {
+			voters := slices.Clone(placed.Voters)
+			leader := cmp.Or(v.leaders[placed.ID].GetLeader(), placed.Desired[0])
+			if at := slices.Index(voters, leader); at > 0 {
+				voters[0], voters[at] = voters[at], voters[0]
+			}
+			if !yield(placed.ID, voters) {
+				return
+			}
+		}
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shares, v.surveys[0].VotersToMove = shares, uint32(v.toMove)
+	return v.surveys[0]
 }
 
 // surveyedBy lists the quorums of the other regions in which a parent may place voters.

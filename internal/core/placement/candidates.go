@@ -153,7 +153,7 @@ func (p *Planner) factsOf(region string) *regionFacts {
 }
 
 // Evened returns the voters of a counted group with at most one of them swapped for a usable site
-// of the same region, if that makes the load more even and no work wait longer.
+// of the same region, if that makes the load more even and is no matter of time.
 func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) bool) []string {
 	if !Movable(len(voters)) {
 		return voters
@@ -166,7 +166,7 @@ func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) 
 			if p.load(site)+unevenBy > p.load(voter) {
 				continue
 			}
-			if next := replaced(voters, i, site); p.waits.gain(id, voters, next) >= -rounding {
+			if next := replaced(voters, i, site); p.waits.indifferent(id, voters, next) {
 				return next
 			}
 		}

@@ -7,14 +7,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	// A mean follows its meter within about so many seconds. Time that a site is denied is
-	// forgotten far more slowly, so that a machine which is slow now and then counts as slow.
-	followSeconds, forgetSeconds = 12, 90
+	// A mean of use follows its meter within about so many seconds.
+	followSeconds = 24
+	// Time that a site is denied is noticed sooner and forgotten later, so that a machine which is slow now and then counts as slow.
+	noticeSeconds, forgetSeconds = 12, 90
 	// JudgedAfter is how long a site is watched before its means count.
 	JudgedAfter = 11 * time.Second
 	// A reading counts for no more than so many seconds, however long ago the last one was.
@@ -30,8 +30,8 @@ type Gauge struct {
 	withheld []float64
 }
 
-// Take adds a reading. A node that has started again, or on other cores, is watched afresh.
-func (g *Gauge) Take(now *wire.Meters) {
+// Take adds a reading, and what [Planner.Shares] says of the site. A node that has started again, or on other cores, is watched afresh.
+func (g *Gauge) Take(now *wire.Meters, shares float64) {
 	last := g.last
 	g.last = now
 	if last == nil || now.At <= last.At || now.Own < last.Own || now.Machine != last.Machine {
@@ -41,7 +41,7 @@ func (g *Gauge) Take(now *wire.Meters) {
 	elapsed := now.At - last.At
 	counted := min(elapsed, longestReading)
 	g.watched += counted
-	quick, slow := 1-math.Exp(-counted/followSeconds), 1-math.Exp(-counted/forgetSeconds)
+	quick, slow := 1-math.Exp(-counted/noticeSeconds), 1-math.Exp(-counted/forgetSeconds)
 	// The first readings make a plain mean.
 	plain := counted / g.watched
 	follow := func(mean *float32, value, rise, fall float64) {
@@ -50,12 +50,13 @@ func (g *Gauge) Take(now *wire.Meters) {
 		}
 		*mean += float32(rise * (max(value, 0) - float64(*mean)))
 	}
-	m, usual := g.means, max(quick, plain)
+	m, usual := g.means, max(1-math.Exp(-counted/followSeconds), plain)
+	follow(&m.Shares, shares, usual, usual)
 	follow(&m.Worked, (now.Worked-last.Worked)/elapsed, usual, usual)
 	follow(&m.Own, (now.Own-last.Own)/elapsed, usual, usual)
 	follow(&m.Sent, (float64(now.Sent)-float64(last.Sent))/elapsed, usual, usual)
 	g.withheld = append(g.withheld[max(len(g.withheld)-2, 0):], (now.Withheld-last.Withheld)/elapsed)
-	follow(&m.Withheld, slices.Sorted(slices.Values(g.withheld))[(len(g.withheld)-1)/2], usual, max(slow, plain))
+	follow(&m.Withheld, slices.Sorted(slices.Values(g.withheld))[(len(g.withheld)-1)/2], max(quick, plain), max(slow, plain))
 	heldBack := 0.0
 	if now.HeldBack {
 		heldBack = 1
@@ -72,13 +73,4 @@ func (g *Gauge) Report() *wire.Survey_Site {
 	report := proto.CloneOf(g.means)
 	report.Machine, report.Cores, report.Quota, report.Link = g.last.Machine, max(g.last.Cores, 1), g.last.Quota, g.last.Link
 	return report
-}
-
-// SurveyCell describes a cell by its statistics and its leader's status. Either may be nil.
-func SurveyCell(id group.ID, stats *wire.Stats, leader *wire.ReplicaStatus) *wire.Survey_Cell {
-	cell := &wire.Survey_Cell{Group: uint64(id), Keys: leader.GetKeyBytes()}
-	for _, home := range stats.GetHomes() {
-		cell.Records, cell.Bytes = cell.Records+home.Records, cell.Bytes+home.Bytes
-	}
-	return cell
 }

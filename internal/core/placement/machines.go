@@ -7,10 +7,14 @@ import (
 )
 
 const (
-	// In the calm, a replica and the leading of one cost so many times what a site without any does.
+	// In the calm, a replica of a mean cell and the leading of one cost so many times what a site without any does.
 	replicaShare, leaderShare = 0.6, 1.0
+	// A group's rounds and heartbeats cost as much as so many events a second.
+	standingRate = 200
 	// The kernel's work for the nodes makes their cost at most so many times their own processor time.
 	mostOverhead = 2.5
+	// A machine's speed, beside the mean one's, is within these bounds. Use of under doubtShare of its cores says little about it.
+	leastSpeed, mostSpeed, doubtShare = 0.4, 1.5, 0.15
 	// A site that is starved for this share of the time, on a machine that is not full, is judged by itself.
 	mostlyHeldBack = 0.5
 	// New work gets this share of a full machine, at the others' expense.
@@ -19,16 +23,18 @@ const (
 	leastShare = 0.01
 	// A machine takes a healthy group's voter only if this share of its cores stays idle.
 	idleShare = 0.1
+	// With less than this share idle, it sheds even voters that no failover needs.
+	shortShare = 0.2
 )
 
-// machine is the cores that some sites share, or the part of them to which one site is held.
+// machine is the cores that some sites share, or the part of them to which one site is held. All are counted in a mean machine's cores.
 type machine struct {
 	// cores is what it has, and available what neither its host nor other programs take.
 	cores, available float64
 	// calm is the cores that its sites and their replicas use.
 	calm float64
-	// idle is the cores that were seen to be, less what voters that are planned since will use.
-	idle float64
+	// seenIdle is the cores that were seen to be idle, and idle what they will be with the voters that it has since gained or lost.
+	seenIdle, idle float64
 	// work has the core-seconds that it must find on each occasion, and squares the sum of their squares.
 	work    []float64
 	squares float64
@@ -45,20 +51,20 @@ func (m *machine) pace(more float64) float64 {
 // hasTime reports whether the machine could use so many more cores in the calm. Where all are full, the nodes
 // get less than they want and their mean is too low, so what was seen must bear that out.
 func (m *machine) hasTime(more float64) bool {
-	return min(m.available-m.calm, m.idle)-more >= idleShare*m.cores
+	return min(m.available-m.calm, m.idle, m.seenIdle)-more >= idleShare*m.cores
 }
 
-// findMachines groups sites by machine, and says how many cores a site uses in the calm. Shares gives each site's
-// cost as a multiple of that.
-//
-// No machine is judged by what its own nodes use. That would follow the replicas, so each
-// machine to which a busy cell moved would look as bad as the last. The mean of all nodes stands in for it.
-func findMachines(reports []*wire.Survey_Site, shares func(site string) float64) (bySite map[string]*machine, siteCores float64) {
-	worked, own := map[uint64]float64{}, map[uint64]float64{}
+// short reports whether the machine has so little to spare that routine work is late.
+func (m *machine) short() bool { return min(m.available-m.calm, m.idle) < shortShare*m.cores }
+
+// findMachines groups sites by machine. It also says how many cores a site without replicas uses on a mean machine.
+func findMachines(reports []*wire.Survey_Site) (bySite map[string]*machine, siteCores float64) {
+	worked, own, shares := map[uint64]float64{}, map[uint64]float64{}, map[uint64]float64{}
 	var allOwn, allShares float64
 	for _, report := range reports {
-		worked[report.Machine], own[report.Machine] = float64(report.Worked), own[report.Machine]+float64(report.Own)
-		allOwn, allShares = allOwn+float64(report.Own), allShares+shares(report.Name)
+		id := report.Machine
+		worked[id], own[id], shares[id] = float64(report.Worked), own[id]+float64(report.Own), shares[id]+float64(report.Shares)
+		allOwn, allShares = allOwn+float64(report.Own), allShares+float64(report.Shares)
 	}
 	overhead := usualOverhead(worked, own)
 	siteCores = overhead * allOwn / max(allShares, 1)
@@ -66,28 +72,49 @@ func findMachines(reports []*wire.Survey_Site, shares func(site string) float64)
 	bySite = map[string]*machine{}
 	shared := map[uint64]*machine{}
 	for _, report := range reports {
-		cores := float64(report.Cores)
-		others := max(worked[report.Machine]-overhead*own[report.Machine], 0)
-		m := &machine{cores: cores, available: cores - float64(report.Withheld) - others, link: max(float64(report.Link-report.Sent), 0)}
-		m.idle = cores - float64(report.Withheld+report.Worked)
-		alone := report.Machine == 0
-		if quota := float64(report.Quota); quota > 0 && quota < cores/2 {
-			// The kernel's work is mostly not charged to the quota.
-			m.cores, m.available, alone = quota*overhead, min(m.available, quota*overhead), true
-			m.idle = min(m.idle, (quota-float64(report.Own))*overhead)
-		} else if free := 1 - float64(report.HeldBack); free < 1-mostlyHeldBack {
-			m.cores, m.available, alone = 1, min(m.available, 1)*free*free, true
-		}
-		m.available = max(m.available, leastShare*m.cores)
-		if first := shared[report.Machine]; first != nil && !alone {
+		id := report.Machine
+		m := measure(report, min(worked[id], overhead*own[id]), siteCores*shares[id])
+		alone := m.confine(report, overhead) || id == 0
+		m.seenIdle = m.idle
+		if first := shared[id]; first != nil && !alone {
 			m = first
 		} else if !alone {
-			shared[report.Machine] = m
+			shared[id] = m
 		}
-		m.calm, m.sites = m.calm+siteCores, append(m.sites, report.Name)
-		bySite[report.Name] = m
+		// The site's replicas are counted later. What was idle already allows for those that it has had.
+		m.calm, m.idle = m.calm+siteCores, m.idle+siteCores*max(float64(report.Shares)-1, 0)
+		m.sites, bySite[report.Name] = append(m.sites, report.Name), m
 	}
 	return bySite, siteCores
+}
+
+// measure describes a site's machine, whose nodes have used so many cores where a mean machine's would have used so many.
+//
+// Use alone would follow the replicas, so each machine to which a busy cell moved would look as bad as the last. The
+// ratio does not. Two cores that spend 1.5 on what takes others 1 count as 2 × (1+0.3)/(1.5+0.3) = 1.44.
+func measure(report *wire.Survey_Site, used, usual float64) *machine {
+	cores := float64(report.Cores)
+	speed := min(max((usual+doubtShare*cores)/(used+doubtShare*cores), leastSpeed), mostSpeed)
+	idle := cores - float64(report.Withheld+report.Worked)
+	return &machine{
+		cores: speed * cores, available: speed * max(idle+used, leastShare*cores), idle: speed * idle,
+		link: max(float64(report.Link-report.Sent), 0),
+	}
+}
+
+// confine narrows the machine to what one site gets of it, and reports whether that is less than the others do.
+func (m *machine) confine(report *wire.Survey_Site, overhead float64) bool {
+	if quota := float64(report.Quota); quota > 0 && report.Quota < report.Cores/2 {
+		// The kernel's work is mostly not charged to the quota.
+		m.cores, m.available = quota*overhead, min(m.available, quota*overhead)
+		m.idle = min(m.idle, (quota-float64(report.Own))*overhead)
+		return true
+	}
+	if free := 1 - float64(report.HeldBack); free < 1-mostlyHeldBack {
+		m.cores, m.available, m.idle = 1, max(min(m.available, 1)*free*free, leastShare), 0
+		return true
+	}
+	return false
 }
 
 // usualOverhead is how many times its nodes' own time the median machine works.

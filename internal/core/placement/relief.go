@@ -14,7 +14,7 @@ const (
 	worthFactor  = 2
 	worthSeconds = 0.3
 	// A failover ends with its slowest cell, so a voter that one needs moves for less.
-	neededFactor = 1.5
+	neededFactor = 1.3
 	// Among many voters, some are always just short of those factors. Groups that have come to rest need this much more.
 	restedFactor = 1.4
 	// Two voters of a region change ranks, which copies nothing, if their machines' paces differ by this factor.
@@ -89,13 +89,13 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, 
 		if voters[i] != first[i] {
 			continue
 		}
-		saved, most := 0.0, math.Inf(1)
-		if from := w.machines[voters[i]]; from != nil {
-			saved = -from.cost(s, -1)
-		}
-		factor := float64(worthFactor)
-		if s.burst > s.calm {
+		saved, most, factor := 0.0, math.Inf(1), float64(worthFactor)
+		needed := s.burst > s.calm
+		if needed {
 			factor = neededFactor
+		}
+		if from := w.machines[voters[i]]; from != nil && (needed || from.short()) {
+			saved = -from.cost(s, -1)
 		}
 		if w.overdraws(id, voters[i]) {
 			saved += overdraftGain

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -47,9 +48,9 @@ type waits struct {
 	machines  map[string]*machine
 	cells     map[group.ID]*wire.Survey_Cell
 	occasions map[string]int
-	// siteCores is what a site without replicas uses in the calm.
-	siteCores float64
-	rooms     map[string]*wire.Echo_Room
+	// siteCores is what a site without replicas uses in the calm, and meanRate the events a second of a mean cell.
+	siteCores, meanRate float64
+	rooms               map[string]*wire.Echo_Room
 	// keys is the memory that each site's replicas need, once it has them all.
 	keys map[string]int64
 }
@@ -78,29 +79,42 @@ func (p *Planner) Know(k Knowledge) {
 			w.cells[group.ID(cell.Group)] = cell
 		}
 	}
-	led := map[string]float64{}
-	for _, voters := range p.placed {
-		if len(voters) > 0 {
-			led[voters[0]]++
-		}
+	for _, id := range slices.Sorted(maps.Keys(w.cells)) {
+		w.meanRate += float64(w.cells[id].Rate) / float64(len(w.cells))
 	}
-	w.machines, w.siteCores = findMachines(reports, func(site string) float64 {
-		return 1 + replicaShare*float64(p.replicas[site]) + leaderShare*led[site]
-	})
+	w.machines, w.siteCores = findMachines(reports)
 	for i, region := range p.fleet.Regions {
 		w.occasions[region.Name] = calmOccasion + 1 + i
 	}
-	// What was seen to be idle already allows for the voters that are there.
-	seen := map[*machine]float64{}
 	for _, m := range w.machines {
-		m.work, seen[m] = make([]float64, len(w.occasions)+1), m.idle
+		m.work = make([]float64, len(w.occasions)+1)
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.placed)) {
 		w.count(id, p.placed[id], 1)
 	}
-	for m, idle := range seen {
-		m.idle = idle
+}
+
+// Shares says what the sites that vote in some groups should cost in the calm beyond a site that does not, which costs one.
+// Each group's leader comes first.
+func (p *Planner) Shares(groups iter.Seq2[group.ID, []string]) map[string]float64 {
+	shares := map[string]float64{}
+	for id, voters := range groups {
+		for i, site := range voters {
+			shares[site] += p.waits.share(id, i == 0)
+		}
 	}
+	return shares
+}
+
+func (w *waits) share(id group.ID, leads bool) float64 {
+	rate, share := w.meanRate, replicaShare
+	if cell := w.cells[id]; cell != nil || !id.IsCell() {
+		rate = float64(cell.GetRate())
+	}
+	if leads {
+		share += leaderShare
+	}
+	return share * (rate + standingRate) / (w.meanRate + standingRate)
 }
 
 func (w *waits) known() bool { return len(w.machines) > 0 }
@@ -116,10 +130,10 @@ func (w *waits) seats(id group.ID, voters []string) []seat {
 	home, succeeds := Succession(w.fleet, voters)
 	burst := w.burst(id)
 	for i, site := range voters {
-		s := seat{cores: replicaShare * w.siteCores, calm: leastWork + followerWork*burst, occasion: w.occasions[home]}
+		s := seat{cores: w.share(id, i == 0) * w.siteCores, calm: leastWork + followerWork*burst, occasion: w.occasions[home]}
 		switch region := w.fleet.RegionOf(site); {
 		case i == 0:
-			s.cores, s.calm = s.cores+leaderShare*w.siteCores, leastWork+leaderWork*burst
+			s.calm = leastWork + leaderWork*burst
 		case region == home || s.occasion == calmOccasion:
 		case region == succeeds:
 			s.burst, succeeds = successorWork*burst, ""
@@ -133,7 +147,7 @@ func (w *waits) seats(id group.ID, voters []string) []seat {
 
 // likelySeat is the load of a further voter in a region.
 func (w *waits) likelySeat(id group.ID, region string, voters []string) seat {
-	s := seat{cores: replicaShare * w.siteCores, calm: leastWork + followerWork*w.burst(id)}
+	s := seat{cores: w.share(id, false) * w.siteCores, calm: leastWork + followerWork*w.burst(id)}
 	if len(voters) > 0 {
 		if home := w.fleet.RegionOf(voters[0]); home != region && home != "" {
 			s.burst, s.occasion = w.burst(id), w.occasions[home]
@@ -156,17 +170,24 @@ func (w *waits) count(id group.ID, voters []string, step int) (change float64) {
 	return change
 }
 
-// gain is by how much other voters would lower the sum. A move from a known machine to an unknown one is a loss.
+// gain is by how much other voters would lower the sum.
 func (w *waits) gain(id group.ID, voters, next []string) float64 {
-	for i, site := range next {
-		if !slices.Contains(voters, site) && w.machines[site] == nil && w.machines[voters[i]] != nil {
-			return -1
-		}
-	}
 	change := w.count(id, voters, -1) + w.count(id, next, 1)
 	w.count(id, next, -1)
 	w.count(id, voters, 1)
 	return -change
+}
+
+// indifferent reports whether a move may be decided by counts: it does not raise the sum, and it stays within one
+// machine or goes to one where work hardly waits. A move from a known machine to an unknown one may raise it.
+func (w *waits) indifferent(id group.ID, voters, next []string) bool {
+	for i, site := range next {
+		from, to := w.machines[voters[i]], w.machines[site]
+		if from != to && from != nil && (to == nil || w.delay(w.seats(id, next)[i], site) > worthSeconds) {
+			return false
+		}
+	}
+	return w.gain(id, voters, next) >= -rounding
 }
 
 // squaresWith is the machine's squares with so many more such seats.
