@@ -122,7 +122,9 @@ func (p *Planner) bestSite(id group.ID, voters []string, at int, s seat, most fl
 		if !pressed && (m == nil || cost > most || !m.hasTime(s.cores)) || best != "" && cost > least {
 			continue
 		}
-		taken := func(voter string) bool { return voter == site.Name || !pressed && w.machines[voter] == m }
+		taken := func(voter string) bool {
+			return voter == site.Name || !pressed && w.machines[voter] == m && p.fleet.RegionOf(voter) == region.Name
+		}
 		if slices.ContainsFunc(voters, taken) || !pressed && p.load(site.Name) >= proxyDuty || !p.Holds(id, site.Name) || !usable(site.Name) {
 			continue
 		}
