@@ -138,6 +138,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Stopping a program when `hold` cannot](guarding-programs.md): the guard process.
 - [One rule for the threads of the Python and Java libraries](threads-of-the-libraries.md): what an exception may cost.
 - [The feed](feed.md): history on disk, and cursors across homes.
+- [Evening out a pool](rebalance.md): why the caller names each move, and no cell keeps a plan.
 - [HTTP/JSON from the gRPC services](http-json.md): one schema for both.
 - [Quotas, viewers and the audit trail](quotas.md): sharing a cluster among teams.
 

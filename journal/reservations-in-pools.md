@@ -25,3 +25,7 @@ The list had also found the ended reservations, which a second session then dele
 - **A node of 0.7.0 ignores the capacities in gRPC.** So nodes say `checks_fit`, and the library gives capacities only then. Without it a session with no pool checks as before, and one with a pool is refused.
 
 The Python client that speaks HTTP itself gives capacities only in a pool. It has no news of the format, and an old node refuses the unknown field.
+
+## The result
+
+The same scene, on six nodes 80 to 120 ms apart: the rival books none of the 16 places, and the heir has all 16 reservations. The median `Place` takes 372 ms. The earlier study measured 540 ms, on a busier machine.

@@ -48,3 +48,4 @@ It did not read the transport, canvassers, lists across homes or virtual time, a
 ## Pools and routing
 
 - Python's `test_reserve` expected a session with a pool to be refused. It now expects that reservation to be made, and to stay booked after its session has closed. Java's `scanAndReserve` makes its last reservation in a pool, and checks the same.
+- `everyMethodIsGuarded` lists the new `Peers` among the calls that a controller may make. `TestOnlyOperatorsRebalanceAndControllersSeeOnlyTheirOwnPeers` checks what that shows.

@@ -44,6 +44,12 @@ class PlacementTest(ClusterCase):
         rival = self.session("rival")
         self.assertRaises(kestrel.Held, kestrel.reserve, self.client, rival, host, {"cores": 1})
 
+    def test_a_pool_is_listed(self) -> None:
+        pool = f"listed{os.getpid()}"
+        with kestrel.Session(self.client, "member", pool=pool) as session:
+            session.acquire(f"{os.environ['KESTREL_HOME']}/{pool}")
+            self.assertEqual([(peer.name, peer.held) for peer in self.client.peers(pool)], [("member", 1)])
+
     def test_every_name_and_host_counts(self) -> None:
         session, labels = self.session("placer"), {"reserve_in": os.environ["KESTREL_HOME"]}
         for number, name in enumerate(["nvidia.com/gpu", "a//b/", "_-."]):

@@ -1425,7 +1425,7 @@ type Failover struct {
 	At string `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// name@site, or for a sum "region NAME".
 	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
-	// "silent", "crashed" or "region-dark"; or if planned "closed", "drain", "failback", "handoff", "request" or "revoke".
+	// "silent", "crashed" or "region-dark"; or if planned "closed", "drain", "failback", "handoff", "request", "rebalance" or "revoke".
 	Cause   string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
 	Records uint32 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// name@site, those that took most first. A cell names up to 64 for one controller.
@@ -2333,6 +2333,172 @@ func (x *RetirePoolRequest) GetBegun() bool {
 	return false
 }
 
+type RebalanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	// By default each region's controllers are evened out among themselves. This does so for one region only.
+	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// Evens out all the pool's controllers together, so that records change regions.
+	AcrossRegions bool `protobuf:"varint,3,opt,name=across_regions,json=acrossRegions,proto3" json:"across_regions,omitempty"`
+	// Only give the shares.
+	DryRun        bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceRequest) Reset() {
+	*x = RebalanceRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceRequest) ProtoMessage() {}
+
+func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
+func (*RebalanceRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RebalanceRequest) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *RebalanceRequest) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RebalanceRequest) GetAcrossRegions() bool {
+	if x != nil {
+		return x.AcrossRegions
+	}
+	return false
+}
+
+func (x *RebalanceRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type RebalanceProgress struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Done   bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	Detail string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// How many records this call has moved, how many are on their way, and about how many are yet to set out.
+	Moved     uint64 `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moving    uint64 `protobuf:"varint,4,opt,name=moving,proto3" json:"moving,omitempty"`
+	Remaining uint64 `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// When done: every controller is within 1% or one record of its share. If not, it would not help to move any record that has yet to move.
+	Even bool `protobuf:"varint,6,opt,name=even,proto3" json:"even,omitempty"`
+	// When done: the controllers that took part.
+	Shares        []*RebalanceProgress_Share `protobuf:"bytes,7,rep,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceProgress) Reset() {
+	*x = RebalanceProgress{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceProgress) ProtoMessage() {}
+
+func (x *RebalanceProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceProgress.ProtoReflect.Descriptor instead.
+func (*RebalanceProgress) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RebalanceProgress) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *RebalanceProgress) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *RebalanceProgress) GetMoved() uint64 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
+func (x *RebalanceProgress) GetMoving() uint64 {
+	if x != nil {
+		return x.Moving
+	}
+	return 0
+}
+
+func (x *RebalanceProgress) GetRemaining() uint64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
+}
+
+func (x *RebalanceProgress) GetEven() bool {
+	if x != nil {
+		return x.Even
+	}
+	return false
+}
+
+func (x *RebalanceProgress) GetShares() []*RebalanceProgress_Share {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
 type RetireSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -2348,7 +2514,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2526,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2539,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -2419,7 +2585,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2597,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2610,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -2488,7 +2654,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2666,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2679,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -2548,7 +2714,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2726,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2739,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -2601,7 +2767,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2779,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2792,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -2654,7 +2820,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2832,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2845,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -2694,6 +2860,91 @@ func (x *MoveHomeResponse) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+type RebalanceProgress_Share struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site     string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Region   string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	Capacity uint32                 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Held     uint32                 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	// How many records it should hold.
+	Share         float64 `protobuf:"fixed64,6,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceProgress_Share) Reset() {
+	*x = RebalanceProgress_Share{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceProgress_Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceProgress_Share) ProtoMessage() {}
+
+func (x *RebalanceProgress_Share) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceProgress_Share.ProtoReflect.Descriptor instead.
+func (*RebalanceProgress_Share) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26, 0}
+}
+
+func (x *RebalanceProgress_Share) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RebalanceProgress_Share) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *RebalanceProgress_Share) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RebalanceProgress_Share) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *RebalanceProgress_Share) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *RebalanceProgress_Share) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
 }
 
 var File_kestrel_v1_admin_proto protoreflect.FileDescriptor
@@ -2900,7 +3151,27 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x11RetirePoolRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x14\n" +
-	"\x05begun\x18\x03 \x01(\bR\x05begun\"l\n" +
+	"\x05begun\x18\x03 \x01(\bR\x05begun\"~\n" +
+	"\x10RebalanceRequest\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12%\n" +
+	"\x0eacross_regions\x18\x03 \x01(\bR\racrossRegions\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\xec\x02\n" +
+	"\x11RebalanceProgress\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
+	"\x06moving\x18\x04 \x01(\x04R\x06moving\x12\x1c\n" +
+	"\tremaining\x18\x05 \x01(\x04R\tremaining\x12\x12\n" +
+	"\x04even\x18\x06 \x01(\bR\x04even\x12;\n" +
+	"\x06shares\x18\a \x03(\v2#.kestrel.v1.RebalanceProgress.ShareR\x06shares\x1a\x8d\x01\n" +
+	"\x05Share\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12\x1a\n" +
+	"\bcapacity\x18\x04 \x01(\rR\bcapacity\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\rR\x04held\x12\x14\n" +
+	"\x05share\x18\x06 \x01(\x01R\x05share\"l\n" +
 	"\x11RetireSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
@@ -2923,7 +3194,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"6\n" +
 	"\x10MoveHomeResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to2\x9b\b\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to2\xe7\b\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12H\n" +
 	"\tFailovers\x12\x1c.kestrel.v1.FailoversRequest\x1a\x1d.kestrel.v1.FailoversResponse\x12N\n" +
@@ -2932,7 +3203,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\tDrainSite\x12\x1c.kestrel.v1.DrainSiteRequest\x1a\x14.kestrel.v1.Progress\x12C\n" +
 	"\vDrainRegion\x12\x1e.kestrel.v1.DrainRegionRequest\x1a\x14.kestrel.v1.Progress\x12A\n" +
 	"\n" +
-	"RetirePool\x12\x1d.kestrel.v1.RetirePoolRequest\x1a\x14.kestrel.v1.Progress\x12A\n" +
+	"RetirePool\x12\x1d.kestrel.v1.RetirePoolRequest\x1a\x14.kestrel.v1.Progress\x12J\n" +
+	"\tRebalance\x12\x1c.kestrel.v1.RebalanceRequest\x1a\x1d.kestrel.v1.RebalanceProgress0\x01\x12A\n" +
 	"\n" +
 	"RetireSite\x12\x1d.kestrel.v1.RetireSiteRequest\x1a\x14.kestrel.v1.Progress\x12E\n" +
 	"\fRetireRegion\x12\x1f.kestrel.v1.RetireRegionRequest\x1a\x14.kestrel.v1.Progress\x12;\n" +
@@ -2957,45 +3229,48 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_kestrel_v1_admin_proto_goTypes = []any{
-	(StatusResponse_Health)(0),    // 0: kestrel.v1.StatusResponse.Health
-	(RegionStatus_Heirs)(0),       // 1: kestrel.v1.RegionStatus.Heirs
-	(SiteStatus_Reach)(0),         // 2: kestrel.v1.SiteStatus.Reach
-	(SiteStatus_Duty)(0),          // 3: kestrel.v1.SiteStatus.Duty
-	(SiteStatus_Path)(0),          // 4: kestrel.v1.SiteStatus.Path
-	(GroupStatus_Kind)(0),         // 5: kestrel.v1.GroupStatus.Kind
-	(*FinishUpgradeRequest)(nil),  // 6: kestrel.v1.FinishUpgradeRequest
-	(*VouchSiteRequest)(nil),      // 7: kestrel.v1.VouchSiteRequest
-	(*Progress)(nil),              // 8: kestrel.v1.Progress
-	(*StatusRequest)(nil),         // 9: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 10: kestrel.v1.StatusResponse
-	(*StopVerdict)(nil),           // 11: kestrel.v1.StopVerdict
-	(*RegionStatus)(nil),          // 12: kestrel.v1.RegionStatus
-	(*SiteStatus)(nil),            // 13: kestrel.v1.SiteStatus
-	(*GroupStatus)(nil),           // 14: kestrel.v1.GroupStatus
-	(*Incident)(nil),              // 15: kestrel.v1.Incident
-	(*FailoversRequest)(nil),      // 16: kestrel.v1.FailoversRequest
-	(*FailoversResponse)(nil),     // 17: kestrel.v1.FailoversResponse
-	(*Failover)(nil),              // 18: kestrel.v1.Failover
-	(*ControllersRequest)(nil),    // 19: kestrel.v1.ControllersRequest
-	(*ControllersResponse)(nil),   // 20: kestrel.v1.ControllersResponse
-	(*ControllerStatus)(nil),      // 21: kestrel.v1.ControllerStatus
-	(*PoolStatus)(nil),            // 22: kestrel.v1.PoolStatus
-	(*Quota)(nil),                 // 23: kestrel.v1.Quota
-	(*SetQuotaRequest)(nil),       // 24: kestrel.v1.SetQuotaRequest
-	(*QuotaStatus)(nil),           // 25: kestrel.v1.QuotaStatus
-	(*ApplyTopologyRequest)(nil),  // 26: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil), // 27: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),      // 28: kestrel.v1.DrainSiteRequest
-	(*DrainRegionRequest)(nil),    // 29: kestrel.v1.DrainRegionRequest
-	(*RetirePoolRequest)(nil),     // 30: kestrel.v1.RetirePoolRequest
-	(*RetireSiteRequest)(nil),     // 31: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),   // 32: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),        // 33: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),     // 34: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),       // 35: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),      // 36: kestrel.v1.MoveHomeResponse
+	(StatusResponse_Health)(0),      // 0: kestrel.v1.StatusResponse.Health
+	(RegionStatus_Heirs)(0),         // 1: kestrel.v1.RegionStatus.Heirs
+	(SiteStatus_Reach)(0),           // 2: kestrel.v1.SiteStatus.Reach
+	(SiteStatus_Duty)(0),            // 3: kestrel.v1.SiteStatus.Duty
+	(SiteStatus_Path)(0),            // 4: kestrel.v1.SiteStatus.Path
+	(GroupStatus_Kind)(0),           // 5: kestrel.v1.GroupStatus.Kind
+	(*FinishUpgradeRequest)(nil),    // 6: kestrel.v1.FinishUpgradeRequest
+	(*VouchSiteRequest)(nil),        // 7: kestrel.v1.VouchSiteRequest
+	(*Progress)(nil),                // 8: kestrel.v1.Progress
+	(*StatusRequest)(nil),           // 9: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),          // 10: kestrel.v1.StatusResponse
+	(*StopVerdict)(nil),             // 11: kestrel.v1.StopVerdict
+	(*RegionStatus)(nil),            // 12: kestrel.v1.RegionStatus
+	(*SiteStatus)(nil),              // 13: kestrel.v1.SiteStatus
+	(*GroupStatus)(nil),             // 14: kestrel.v1.GroupStatus
+	(*Incident)(nil),                // 15: kestrel.v1.Incident
+	(*FailoversRequest)(nil),        // 16: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),       // 17: kestrel.v1.FailoversResponse
+	(*Failover)(nil),                // 18: kestrel.v1.Failover
+	(*ControllersRequest)(nil),      // 19: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),     // 20: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),        // 21: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),              // 22: kestrel.v1.PoolStatus
+	(*Quota)(nil),                   // 23: kestrel.v1.Quota
+	(*SetQuotaRequest)(nil),         // 24: kestrel.v1.SetQuotaRequest
+	(*QuotaStatus)(nil),             // 25: kestrel.v1.QuotaStatus
+	(*ApplyTopologyRequest)(nil),    // 26: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil),   // 27: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),        // 28: kestrel.v1.DrainSiteRequest
+	(*DrainRegionRequest)(nil),      // 29: kestrel.v1.DrainRegionRequest
+	(*RetirePoolRequest)(nil),       // 30: kestrel.v1.RetirePoolRequest
+	(*RebalanceRequest)(nil),        // 31: kestrel.v1.RebalanceRequest
+	(*RebalanceProgress)(nil),       // 32: kestrel.v1.RebalanceProgress
+	(*RetireSiteRequest)(nil),       // 33: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),     // 34: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),          // 35: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),       // 36: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),         // 37: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),        // 38: kestrel.v1.MoveHomeResponse
+	(*RebalanceProgress_Share)(nil), // 39: kestrel.v1.RebalanceProgress.Share
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
@@ -3017,41 +3292,44 @@ var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	22, // 16: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
 	23, // 17: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
 	23, // 18: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
-	9,  // 19: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	16, // 20: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	19, // 21: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	26, // 22: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	28, // 23: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	29, // 24: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
-	30, // 25: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
-	31, // 26: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	32, // 27: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	33, // 28: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	34, // 29: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	35, // 30: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	7,  // 31: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
-	6,  // 32: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
-	24, // 33: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
-	10, // 34: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	17, // 35: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	20, // 36: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	27, // 37: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	8,  // 38: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	8,  // 39: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
-	8,  // 40: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
-	8,  // 41: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	8,  // 42: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	8,  // 43: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	8,  // 44: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	36, // 45: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	8,  // 46: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
-	8,  // 47: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
-	8,  // 48: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	39, // 19: kestrel.v1.RebalanceProgress.shares:type_name -> kestrel.v1.RebalanceProgress.Share
+	9,  // 20: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	16, // 21: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	19, // 22: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	26, // 23: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	28, // 24: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	29, // 25: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
+	30, // 26: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
+	31, // 27: kestrel.v1.Admin.Rebalance:input_type -> kestrel.v1.RebalanceRequest
+	33, // 28: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	34, // 29: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	35, // 30: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	36, // 31: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	37, // 32: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	7,  // 33: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	6,  // 34: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
+	24, // 35: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
+	10, // 36: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	17, // 37: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	20, // 38: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	27, // 39: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	8,  // 40: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	8,  // 41: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
+	8,  // 42: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
+	32, // 43: kestrel.v1.Admin.Rebalance:output_type -> kestrel.v1.RebalanceProgress
+	8,  // 44: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	8,  // 45: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	8,  // 46: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	8,  // 47: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	38, // 48: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	8,  // 49: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	8,  // 50: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
+	8,  // 51: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
+	36, // [36:52] is the sub-list for method output_type
+	20, // [20:36] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_admin_proto_init() }
@@ -3067,7 +3345,7 @@ func file_kestrel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

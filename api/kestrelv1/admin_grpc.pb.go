@@ -28,6 +28,7 @@ const (
 	Admin_DrainSite_FullMethodName     = "/kestrel.v1.Admin/DrainSite"
 	Admin_DrainRegion_FullMethodName   = "/kestrel.v1.Admin/DrainRegion"
 	Admin_RetirePool_FullMethodName    = "/kestrel.v1.Admin/RetirePool"
+	Admin_Rebalance_FullMethodName     = "/kestrel.v1.Admin/Rebalance"
 	Admin_RetireSite_FullMethodName    = "/kestrel.v1.Admin/RetireSite"
 	Admin_RetireRegion_FullMethodName  = "/kestrel.v1.Admin/RetireRegion"
 	Admin_AddHome_FullMethodName       = "/kestrel.v1.Admin/AddHome"
@@ -61,6 +62,9 @@ type AdminClient interface {
 	DrainRegion(ctx context.Context, in *DrainRegionRequest, opts ...grpc.CallOption) (*Progress, error)
 	// RetirePool frees the records that wait for an heir of a pool, and keeps their values. Each call frees some: repeat it until it is done.
 	RetirePool(ctx context.Context, in *RetirePoolRequest, opts ...grpc.CallOption) (*Progress, error)
+	// Rebalance evens out a pool in proportion to its controllers' capacities. It works only while the call lasts, and reports
+	// about once a second. After any error it can be repeated.
+	Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RebalanceProgress], error)
 	// RetireSite drains a site and then forgets it. Its home stays. Once done, the answer is NOT_FOUND.
 	RetireSite(ctx context.Context, in *RetireSiteRequest, opts ...grpc.CallOption) (*Progress, error)
 	// RetireRegion hands a region's cells to another, and forgets the region once it holds no replicas.
@@ -156,6 +160,25 @@ func (c *adminClient) RetirePool(ctx context.Context, in *RetirePoolRequest, opt
 	}
 	return out, nil
 }
+
+func (c *adminClient) Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RebalanceProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_Rebalance_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RebalanceRequest, RebalanceProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_RebalanceClient = grpc.ServerStreamingClient[RebalanceProgress]
 
 func (c *adminClient) RetireSite(ctx context.Context, in *RetireSiteRequest, opts ...grpc.CallOption) (*Progress, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -260,6 +283,9 @@ type AdminServer interface {
 	DrainRegion(context.Context, *DrainRegionRequest) (*Progress, error)
 	// RetirePool frees the records that wait for an heir of a pool, and keeps their values. Each call frees some: repeat it until it is done.
 	RetirePool(context.Context, *RetirePoolRequest) (*Progress, error)
+	// Rebalance evens out a pool in proportion to its controllers' capacities. It works only while the call lasts, and reports
+	// about once a second. After any error it can be repeated.
+	Rebalance(*RebalanceRequest, grpc.ServerStreamingServer[RebalanceProgress]) error
 	// RetireSite drains a site and then forgets it. Its home stays. Once done, the answer is NOT_FOUND.
 	RetireSite(context.Context, *RetireSiteRequest) (*Progress, error)
 	// RetireRegion hands a region's cells to another, and forgets the region once it holds no replicas.
@@ -306,6 +332,9 @@ func (UnimplementedAdminServer) DrainRegion(context.Context, *DrainRegionRequest
 }
 func (UnimplementedAdminServer) RetirePool(context.Context, *RetirePoolRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetirePool not implemented")
+}
+func (UnimplementedAdminServer) Rebalance(*RebalanceRequest, grpc.ServerStreamingServer[RebalanceProgress]) error {
+	return status.Error(codes.Unimplemented, "method Rebalance not implemented")
 }
 func (UnimplementedAdminServer) RetireSite(context.Context, *RetireSiteRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireSite not implemented")
@@ -477,6 +506,17 @@ func _Admin_RetirePool_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Admin_Rebalance_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(RebalanceRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).Rebalance(m, &grpc.GenericServerStream[RebalanceRequest, RebalanceProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_RebalanceServer = grpc.ServerStreamingServer[RebalanceProgress]
 
 func _Admin_RetireSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RetireSiteRequest)
@@ -690,6 +730,12 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_SetQuota_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Rebalance",
+			Handler:       _Admin_Rebalance_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "kestrel/v1/admin.proto",
 }

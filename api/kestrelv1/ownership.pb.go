@@ -4395,6 +4395,199 @@ func (x *LocateResponse) GetVoters() []string {
 	return nil
 }
 
+type PeersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeersRequest) Reset() {
+	*x = PeersRequest{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeersRequest) ProtoMessage() {}
+
+func (x *PeersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeersRequest.ProtoReflect.Descriptor instead.
+func (*PeersRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *PeersRequest) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+type PeersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By site, then name.
+	Peers []*Peer `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The cells that did not answer, whose part is lacking. "*" stands for any that the node has not heard of.
+	Missing       []string `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeersResponse) Reset() {
+	*x = PeersResponse{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeersResponse) ProtoMessage() {}
+
+func (x *PeersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeersResponse.ProtoReflect.Descriptor instead.
+func (*PeersResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *PeersResponse) GetPeers() []*Peer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *PeersResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+// Peer is a controller that holds records or stands by.
+type Peer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site   string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Region string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	// A record that is being recalled for another member counts as that one's.
+	Held uint32 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// How many records it may inherit, and how many more it would.
+	Capacity      uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Spare         uint32 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`
+	Draining      bool   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Peer) Reset() {
+	*x = Peer{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Peer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Peer) ProtoMessage() {}
+
+func (x *Peer) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Peer.ProtoReflect.Descriptor instead.
+func (*Peer) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Peer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Peer) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Peer) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Peer) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Peer) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *Peer) GetSpare() uint32 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
+func (x *Peer) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4406,7 +4599,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4611,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4624,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -4456,7 +4649,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4661,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4674,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{53}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -4517,7 +4710,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +4722,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +4735,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -4627,7 +4820,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4832,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4845,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -4679,7 +4872,7 @@ type Creation_Mate struct {
 
 func (x *Creation_Mate) Reset() {
 	*x = Creation_Mate{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4884,7 @@ func (x *Creation_Mate) String() string {
 func (*Creation_Mate) ProtoMessage() {}
 
 func (x *Creation_Mate) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5327,20 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"7\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"\"\n" +
+	"\fPeersRequest\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\"Q\n" +
+	"\rPeersResponse\x12&\n" +
+	"\x05peers\x18\x01 \x03(\v2\x10.kestrel.v1.PeerR\x05peers\x12\x18\n" +
+	"\amissing\x18\x02 \x03(\tR\amissing\"\xa8\x01\n" +
+	"\x04Peer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\rR\x04held\x12\x1a\n" +
+	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12\x14\n" +
+	"\x05spare\x18\x06 \x01(\rR\x05spare\x12\x1a\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"7\n" +
 	"\rRevokeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x10\n" +
@@ -5155,8 +5361,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\funused_cells\x18\x96\x01 \x03(\x04R\vunusedCells\"I\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\x04R\tremaining\x12\x1a\n" +
-	"\breversed\x18\x02 \x01(\bR\breversed2\xc6\n" +
-	"\n" +
+	"\breversed\x18\x02 \x01(\bR\breversed2\x84\v\n" +
 	"\tOwnership\x12N\n" +
 	"\vOpenSession\x12\x1e.kestrel.v1.OpenSessionRequest\x1a\x1f.kestrel.v1.OpenSessionResponse\x12<\n" +
 	"\x05Renew\x12\x18.kestrel.v1.RenewRequest\x1a\x19.kestrel.v1.RenewResponse\x12D\n" +
@@ -5175,7 +5380,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04List\x12\x17.kestrel.v1.ListRequest\x1a\x18.kestrel.v1.ListResponse\x12>\n" +
 	"\x05Watch\x12\x18.kestrel.v1.WatchRequest\x1a\x19.kestrel.v1.WatchResponse0\x01\x12;\n" +
 	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse0\x01\x12?\n" +
-	"\x06Locate\x12\x19.kestrel.v1.LocateRequest\x1a\x1a.kestrel.v1.LocateResponse\x12?\n" +
+	"\x06Locate\x12\x19.kestrel.v1.LocateRequest\x1a\x1a.kestrel.v1.LocateResponse\x12<\n" +
+	"\x05Peers\x12\x18.kestrel.v1.PeersRequest\x1a\x19.kestrel.v1.PeersResponse\x12?\n" +
 	"\x06Revoke\x12\x19.kestrel.v1.RevokeRequest\x1a\x1a.kestrel.v1.RevokeResponse\x12<\n" +
 	"\x05Drain\x12\x18.kestrel.v1.DrainRequest\x1a\x19.kestrel.v1.DrainResponseB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
 
@@ -5192,7 +5398,7 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
@@ -5248,13 +5454,16 @@ var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(*Heritage)(nil),               // 51: kestrel.v1.Heritage
 	(*LocateRequest)(nil),          // 52: kestrel.v1.LocateRequest
 	(*LocateResponse)(nil),         // 53: kestrel.v1.LocateResponse
-	(*RevokeRequest)(nil),          // 54: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 55: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),           // 56: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),          // 57: kestrel.v1.DrainResponse
-	(*Creation_Mate)(nil),          // 58: kestrel.v1.Creation.Mate
-	nil,                            // 59: kestrel.v1.Creation.CapacitiesEntry
-	nil,                            // 60: kestrel.v1.FeedRequest.CursorEntry
+	(*PeersRequest)(nil),           // 54: kestrel.v1.PeersRequest
+	(*PeersResponse)(nil),          // 55: kestrel.v1.PeersResponse
+	(*Peer)(nil),                   // 56: kestrel.v1.Peer
+	(*RevokeRequest)(nil),          // 57: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 58: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 59: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 60: kestrel.v1.DrainResponse
+	(*Creation_Mate)(nil),          // 61: kestrel.v1.Creation.Mate
+	nil,                            // 62: kestrel.v1.Creation.CapacitiesEntry
+	nil,                            // 63: kestrel.v1.FeedRequest.CursorEntry
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -5265,8 +5474,8 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	1,  // 5: kestrel.v1.SessionEvent.kind:type_name -> kestrel.v1.SessionEvent.Kind
 	15, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
 	19, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
-	58, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
-	59, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
+	61, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
+	62, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
 	32, // 10: kestrel.v1.Creation.expiry:type_name -> kestrel.v1.Expiry
 	15, // 11: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
 	6,  // 12: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
@@ -5294,56 +5503,59 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	39, // 34: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
 	51, // 35: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
 	3,  // 36: kestrel.v1.Change.expired:type_name -> kestrel.v1.Change.Idle
-	60, // 37: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	63, // 37: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
 	50, // 38: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
 	4,  // 39: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
 	47, // 40: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
 	39, // 41: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
-	7,  // 42: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	9,  // 43: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	9,  // 44: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	12, // 45: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	16, // 46: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	18, // 47: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	21, // 48: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	23, // 49: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	25, // 50: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	27, // 51: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	29, // 52: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	33, // 53: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	35, // 54: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	40, // 55: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	42, // 56: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	45, // 57: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	48, // 58: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	52, // 59: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	54, // 60: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	56, // 61: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	8,  // 62: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	10, // 63: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	10, // 64: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	13, // 65: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	17, // 66: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	20, // 67: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	22, // 68: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	24, // 69: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	26, // 70: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	28, // 71: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	30, // 72: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	34, // 73: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	37, // 74: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	41, // 75: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	44, // 76: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	46, // 77: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	49, // 78: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	53, // 79: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	55, // 80: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	57, // 81: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	62, // [62:82] is the sub-list for method output_type
-	42, // [42:62] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	56, // 42: kestrel.v1.PeersResponse.peers:type_name -> kestrel.v1.Peer
+	7,  // 43: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	9,  // 44: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	9,  // 45: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	12, // 46: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	16, // 47: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	18, // 48: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	21, // 49: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	23, // 50: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	25, // 51: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	27, // 52: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	29, // 53: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	33, // 54: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	35, // 55: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	40, // 56: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	42, // 57: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	45, // 58: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	48, // 59: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	52, // 60: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	54, // 61: kestrel.v1.Ownership.Peers:input_type -> kestrel.v1.PeersRequest
+	57, // 62: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	59, // 63: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	8,  // 64: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	10, // 65: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	10, // 66: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	13, // 67: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	17, // 68: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	20, // 69: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	22, // 70: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	24, // 71: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	26, // 72: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	28, // 73: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	30, // 74: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	34, // 75: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	37, // 76: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	41, // 77: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	44, // 78: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	46, // 79: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	49, // 80: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	53, // 81: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	55, // 82: kestrel.v1.Ownership.Peers:output_type -> kestrel.v1.PeersResponse
+	58, // 83: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	60, // 84: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	64, // [64:85] is the sub-list for method output_type
+	43, // [43:64] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -5371,7 +5583,7 @@ func file_kestrel_v1_ownership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   56,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

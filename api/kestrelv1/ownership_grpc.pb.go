@@ -52,6 +52,7 @@ const (
 	Ownership_Watch_FullMethodName          = "/kestrel.v1.Ownership/Watch"
 	Ownership_Feed_FullMethodName           = "/kestrel.v1.Ownership/Feed"
 	Ownership_Locate_FullMethodName         = "/kestrel.v1.Ownership/Locate"
+	Ownership_Peers_FullMethodName          = "/kestrel.v1.Ownership/Peers"
 	Ownership_Revoke_FullMethodName         = "/kestrel.v1.Ownership/Revoke"
 	Ownership_Drain_FullMethodName          = "/kestrel.v1.Ownership/Drain"
 )
@@ -105,6 +106,8 @@ type OwnershipClient interface {
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedResponse], error)
 	// Locate names the cell that stores a key, whether or not the record exists.
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
+	// Peers lists those of a pool's controllers that may hold any of the caller's keys. It asks every cell.
+	Peers(ctx context.Context, in *PeersRequest, opts ...grpc.CallOption) (*PeersResponse, error)
 	// Revoke lets an operator recall a lease or end it by force.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Drain makes controllers give up their records gradually. Repeat it until none remain: with `watch`, unless it is a session's own.
@@ -332,6 +335,16 @@ func (c *ownershipClient) Locate(ctx context.Context, in *LocateRequest, opts ..
 	return out, nil
 }
 
+func (c *ownershipClient) Peers(ctx context.Context, in *PeersRequest, opts ...grpc.CallOption) (*PeersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PeersResponse)
+	err := c.cc.Invoke(ctx, Ownership_Peers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ownershipClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeResponse)
@@ -401,6 +414,8 @@ type OwnershipServer interface {
 	Feed(*FeedRequest, grpc.ServerStreamingServer[FeedResponse]) error
 	// Locate names the cell that stores a key, whether or not the record exists.
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
+	// Peers lists those of a pool's controllers that may hold any of the caller's keys. It asks every cell.
+	Peers(context.Context, *PeersRequest) (*PeersResponse, error)
 	// Revoke lets an operator recall a lease or end it by force.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	// Drain makes controllers give up their records gradually. Repeat it until none remain: with `watch`, unless it is a session's own.
@@ -468,6 +483,9 @@ func (UnimplementedOwnershipServer) Feed(*FeedRequest, grpc.ServerStreamingServe
 }
 func (UnimplementedOwnershipServer) Locate(context.Context, *LocateRequest) (*LocateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
+}
+func (UnimplementedOwnershipServer) Peers(context.Context, *PeersRequest) (*PeersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Peers not implemented")
 }
 func (UnimplementedOwnershipServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -777,6 +795,24 @@ func _Ownership_Locate_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ownership_Peers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PeersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OwnershipServer).Peers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ownership_Peers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OwnershipServer).Peers(ctx, req.(*PeersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ownership_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -871,6 +907,10 @@ var Ownership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Locate",
 			Handler:    _Ownership_Locate_Handler,
+		},
+		{
+			MethodName: "Peers",
+			Handler:    _Ownership_Peers_Handler,
 		},
 		{
 			MethodName: "Revoke",

@@ -21,7 +21,7 @@ func (n *Node) startGateway() error {
 		Renewals: n.Host.Renewals(), Metrics: n.Metrics, Logger: n.Log, Codec: &n.codec, Incarnation: n.membership.mark,
 	})
 	kestrelv1.RegisterOwnershipServer(n.audited, server)
-	n.Ownership = server
+	n.Ownership, n.Admin.Invite = server, server.Invite
 	n.Go("gateway", server.Run)
 	n.leave = func() {
 		// The cells change leaders while the sessions move, as they would after a kill.

@@ -93,7 +93,7 @@ func everyMethodIsGuarded(s secured) {
 		"node":                 {node, ""},
 		"agent":                {issue("agent/own-host"), ""},
 		"viewer":               {issue("viewer/v", "--read-prefix", "r0-s0/mine/"), "Search Status Failovers Controllers"},
-		"controller":           {issue("controller/writes", "--prefix", "r0-s0/mine/"), controls},
+		"controller":           {issue("controller/writes", "--prefix", "r0-s0/mine/"), controls + " Peers"},
 		"read-only controller": {issue("controller/reads", "--read-prefix", "r0-s0/theirs/"), controls + " Get List Watch Feed Locate"},
 	} {
 		conn, err := grpc.NewClient(s.Sites[0].Addr, grpc.WithTransportCredentials(credentials.NewTLS(caller.config)))

@@ -13,6 +13,7 @@ import (
 var clientCalls = map[string]func(*connection, context.Context, *request) (any, error){
 	"get":           (*connection).get,
 	"locate":        (*connection).locate,
+	"peers":         (*connection).peers,
 	"list":          (*connection).list,
 	"watch":         (*connection).watch,
 	"feed":          (*connection).feed,
@@ -33,6 +34,17 @@ func (c *connection) get(ctx context.Context, r *request) (any, error) {
 func (c *connection) locate(ctx context.Context, r *request) (any, error) {
 	at, err := c.Client.Locate(ctx, r.Key)
 	return object{"cell": at.Cell, "leader": at.Leader, "voters": notNull(at.Voters)}, err
+}
+
+func (c *connection) peers(ctx context.Context, r *request) (any, error) {
+	found, err := c.Client.Peers(ctx, r.Pool)
+	peers := make([]object, len(found))
+	for i, p := range found {
+		peers[i] = object{
+			"name": p.Name, "site": p.Site, "region": p.Region, "held": p.Held, "capacity": p.Capacity, "spare": p.Spare, "draining": p.Draining,
+		}
+	}
+	return peers, err
 }
 
 func (c *connection) list(ctx context.Context, r *request) (any, error) {

@@ -530,6 +530,7 @@ type Operation struct {
 	//	*Operation_CopyDrains
 	//	*Operation_Touch
 	//	*Operation_AmendHosts
+	//	*Operation_Rebalance
 	//	*Operation_RetirePool
 	//	*Operation_Follow
 	//	*Operation_Revert
@@ -750,6 +751,15 @@ func (x *Operation) GetAmendHosts() *hostwire.AmendHosts {
 	return nil
 }
 
+func (x *Operation) GetRebalance() *Rebalance {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRetirePool() *RetirePool {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_RetirePool); ok {
@@ -855,6 +865,10 @@ type Operation_AmendHosts struct {
 	AmendHosts *hostwire.AmendHosts `protobuf:"bytes,70,opt,name=amend_hosts,json=amendHosts,proto3,oneof"`
 }
 
+type Operation_Rebalance struct {
+	Rebalance *Rebalance `protobuf:"bytes,80,opt,name=rebalance,proto3,oneof"`
+}
+
 type Operation_RetirePool struct {
 	RetirePool *RetirePool `protobuf:"bytes,120,opt,name=retire_pool,json=retirePool,proto3,oneof"`
 }
@@ -897,6 +911,8 @@ func (*Operation_CopyDrains) isOperation_Kind() {}
 func (*Operation_Touch) isOperation_Kind() {}
 
 func (*Operation_AmendHosts) isOperation_Kind() {}
+
+func (*Operation_Rebalance) isOperation_Kind() {}
 
 func (*Operation_RetirePool) isOperation_Kind() {}
 
@@ -2393,6 +2409,8 @@ type Result struct {
 	// For an attach or acquire: as in SavedSession.
 	Overreaching bool     `protobuf:"varint,21,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
 	Touched      *Touched `protobuf:"bytes,60,opt,name=touched,proto3" json:"touched,omitempty"`
+	// For a rebalance: the places of the moves that did nothing.
+	PassedOver []uint32 `protobuf:"varint,80,rep,packed,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// For an attach or acquire: as in SavedSession.
 	Openings uint64 `protobuf:"varint,61,opt,name=openings,proto3" json:"openings,omitempty"`
 	// For an acquire that is OVER_QUOTA: what the keys under that quota begin with. Receipts leave it out.
@@ -2605,6 +2623,13 @@ func (x *Result) GetTouched() *Touched {
 	return nil
 }
 
+func (x *Result) GetPassedOver() []uint32 {
+	if x != nil {
+		return x.PassedOver
+	}
+	return nil
+}
+
 func (x *Result) GetOpenings() uint64 {
 	if x != nil {
 		return x.Openings
@@ -2668,6 +2693,8 @@ type Grant struct {
 	Unheard bool `protobuf:"varint,14,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// Only a renewal after its delivery counts as that. See Provisional.handed_by.
 	AwaitsRenewal bool `protobuf:"varint,15,opt,name=awaits_renewal,json=awaitsRenewal,proto3" json:"awaits_renewal,omitempty"`
+	// The lease came by a rebalance, and so is no sign of a failover.
+	Balanced      bool `protobuf:"varint,80,opt,name=balanced,proto3" json:"balanced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2807,6 +2834,13 @@ func (x *Grant) GetAwaitsRenewal() bool {
 	return false
 }
 
+func (x *Grant) GetBalanced() bool {
+	if x != nil {
+		return x.Balanced
+	}
+	return false
+}
+
 // Query is the body of a request that reads a cell. The reply's body is an Answer.
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2819,6 +2853,7 @@ type Query struct {
 	//	*Query_Stats
 	//	*Query_Export
 	//	*Query_Hosts
+	//	*Query_Pool
 	//	*Query_Feed
 	//	*Query_Wanting
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
@@ -2929,6 +2964,15 @@ func (x *Query) GetHosts() *hostwire.HostsQuery {
 	return nil
 }
 
+func (x *Query) GetPool() *PoolQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Pool); ok {
+			return x.Pool
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetFeed() *FeedQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Feed); ok {
@@ -2990,6 +3034,10 @@ type Query_Hosts struct {
 	Hosts *hostwire.HostsQuery `protobuf:"bytes,70,opt,name=hosts,proto3,oneof"`
 }
 
+type Query_Pool struct {
+	Pool *PoolQuery `protobuf:"bytes,80,opt,name=pool,proto3,oneof"`
+}
+
 type Query_Feed struct {
 	// May be stale, and then waits out its time unless there are changes at once.
 	Feed *FeedQuery `protobuf:"bytes,140,opt,name=feed,proto3,oneof"`
@@ -3013,6 +3061,8 @@ func (*Query_Stats) isQuery_Kind() {}
 func (*Query_Export) isQuery_Kind() {}
 
 func (*Query_Hosts) isQuery_Kind() {}
+
+func (*Query_Pool) isQuery_Kind() {}
 
 func (*Query_Feed) isQuery_Kind() {}
 
@@ -3859,7 +3909,9 @@ type Answer struct {
 	// The session is checked as a standby, and is not queued for any of the records.
 	ChecksStandby bool                 `protobuf:"varint,130,opt,name=checks_standby,json=checksStandby,proto3" json:"checks_standby,omitempty"`
 	Hosts         []*hostwire.HostList `protobuf:"bytes,70,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	Parts         []*Answer            `protobuf:"bytes,140,rep,name=parts,proto3" json:"parts,omitempty"`
+	// With its members, `stats` has the homes that have ever moved from or to the cell.
+	Pool  *PoolAnswer `protobuf:"bytes,80,opt,name=pool,proto3" json:"pool,omitempty"`
+	Parts []*Answer   `protobuf:"bytes,140,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Of a list of one home: as in HomeState.
 	Followed bool `protobuf:"varint,141,opt,name=followed,proto3" json:"followed,omitempty"`
 	// Of history that the replica lacks: the earlier cell in which the home had the next event, or else this cell's former voters.
@@ -4032,6 +4084,13 @@ func (x *Answer) GetChecksStandby() bool {
 func (x *Answer) GetHosts() []*hostwire.HostList {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Answer) GetPool() *PoolAnswer {
+	if x != nil {
+		return x.Pool
 	}
 	return nil
 }
@@ -5586,6 +5645,9 @@ type SavedRecord struct {
 	Bequeathed bool `protobuf:"varint,22,opt,name=bequeathed,proto3" json:"bequeathed,omitempty"`
 	// The successor was named in a handoff, and comes before the queue.
 	Handed bool `protobuf:"varint,24,opt,name=handed,proto3" json:"handed,omitempty"`
+	// A rebalance has chosen the successor, and the owner.
+	Balancing bool `protobuf:"varint,80,opt,name=balancing,proto3" json:"balancing,omitempty"`
+	Balanced  bool `protobuf:"varint,81,opt,name=balanced,proto3" json:"balanced,omitempty"`
 	// The session that handed it over, if by a bare name that fits another session too.
 	HandedBy uint64 `protobuf:"fixed64,141,opt,name=handed_by,json=handedBy,proto3" json:"handed_by,omitempty"`
 	// The size of the value. Absent from the records that 0.3.0 saved.
@@ -5806,6 +5868,20 @@ func (x *SavedRecord) GetBequeathed() bool {
 func (x *SavedRecord) GetHanded() bool {
 	if x != nil {
 		return x.Handed
+	}
+	return false
+}
+
+func (x *SavedRecord) GetBalancing() bool {
+	if x != nil {
+		return x.Balancing
+	}
+	return false
+}
+
+func (x *SavedRecord) GetBalanced() bool {
+	if x != nil {
+		return x.Balanced
 	}
 	return false
 }
@@ -7459,7 +7535,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\x1a\x11wire/expiry.proto\x1a\x11wire/revert.proto\"\x95\x04\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/balance.proto\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\x1a\x11wire/expiry.proto\x1a\x11wire/revert.proto\"\x95\x04\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -7476,7 +7552,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"last_heirs\x18\x82\x01 \x03(\x06R\tlastHeirs\x12\x1c\n" +
 	"\tend_loans\x18\x90\x03 \x01(\x04R\bendLoans\x12-\n" +
 	"\x04idle\x18\x91\x03 \x03(\v2\x18.kestrel.wire.IdleRecordR\x04idleJ\x04\b\t\x10\n" +
-	"\"\xc1\b\n" +
+	"\"\xfa\b\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -7500,7 +7576,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"copyDrains\x12+\n" +
 	"\x05touch\x18< \x01(\v2\x13.kestrel.wire.TouchH\x00R\x05touch\x12;\n" +
 	"\vamend_hosts\x18F \x01(\v2\x18.kestrel.wire.AmendHostsH\x00R\n" +
-	"amendHosts\x12;\n" +
+	"amendHosts\x127\n" +
+	"\trebalance\x18P \x01(\v2\x17.kestrel.wire.RebalanceH\x00R\trebalance\x12;\n" +
 	"\vretire_pool\x18x \x01(\v2\x18.kestrel.wire.RetirePoolH\x00R\n" +
 	"retirePool\x12\x19\n" +
 	"\x06follow\x18\x8c\x01 \x01(\tH\x00R\x06follow\x12/\n" +
@@ -7661,7 +7738,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aRESTORE\x10\x06\x12\a\n" +
 	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xab\a\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xcc\a\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -7689,14 +7766,16 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
 	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\x12\"\n" +
 	"\foverreaching\x18\x15 \x01(\bR\foverreaching\x12/\n" +
-	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\x12\x1a\n" +
+	"\atouched\x18< \x01(\v2\x15.kestrel.wire.TouchedR\atouched\x12\x1f\n" +
+	"\vpassed_over\x18P \x03(\rR\n" +
+	"passedOver\x12\x1a\n" +
 	"\bopenings\x18= \x01(\x04R\bopenings\x12\x1e\n" +
 	"\n" +
 	"quota_keys\x18\x96\x01 \x01(\tR\tquotaKeys\x12 \n" +
 	"\vown_address\x18\x97\x01 \x01(\tR\n" +
 	"ownAddress\x123\n" +
 	"\breverted\x18\x90\x03 \x03(\v2\x16.kestrel.wire.RevertedR\breverted\x12\"\n" +
-	"\frevert_waits\x18\x91\x03 \x01(\bR\vrevertWaits\"\xdb\x03\n" +
+	"\frevert_waits\x18\x91\x03 \x01(\bR\vrevertWaits\"\xf7\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7713,12 +7792,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tinherited\x18\r \x01(\rR\tinherited\x12\x18\n" +
 	"\aunheard\x18\x0e \x01(\bR\aunheard\x12%\n" +
-	"\x0eawaits_renewal\x18\x0f \x01(\bR\rawaitsRenewal\",\n" +
+	"\x0eawaits_renewal\x18\x0f \x01(\bR\rawaitsRenewal\x12\x1a\n" +
+	"\bbalanced\x18P \x01(\bR\bbalanced\",\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
-	"\x06MOVING\x10\x02\"\xbc\x03\n" +
+	"\x06MOVING\x10\x02\"\xeb\x03\n" +
 	"\x05Query\x12\x12\n" +
 	"\x03get\x18\x01 \x01(\tH\x00R\x03get\x12-\n" +
 	"\x04list\x18\x02 \x01(\v2\x17.kestrel.wire.ListQueryH\x00R\x04list\x123\n" +
@@ -7726,7 +7806,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05watch\x18\x04 \x01(\v2\x18.kestrel.wire.WatchQueryH\x00R\x05watch\x120\n" +
 	"\x05stats\x18\x05 \x01(\v2\x18.kestrel.wire.StatsQueryH\x00R\x05stats\x123\n" +
 	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06export\x120\n" +
-	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12.\n" +
+	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12-\n" +
+	"\x04pool\x18P \x01(\v2\x17.kestrel.wire.PoolQueryH\x00R\x04pool\x12.\n" +
 	"\x04feed\x18\x8c\x01 \x01(\v2\x17.kestrel.wire.FeedQueryH\x00R\x04feed\x12\x1b\n" +
 	"\awanting\x18\xbe\x01 \x01(\x04H\x00R\awanting\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
@@ -7807,7 +7888,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xcd\a\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xfb\a\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -7828,7 +7909,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05after\x18\x0f \x01(\x04R\x05after\x12\x18\n" +
 	"\apadding\x18\x10 \x01(\fR\apadding\x12&\n" +
 	"\x0echecks_standby\x18\x82\x01 \x01(\bR\rchecksStandby\x12,\n" +
-	"\x05hosts\x18F \x03(\v2\x16.kestrel.wire.HostListR\x05hosts\x12+\n" +
+	"\x05hosts\x18F \x03(\v2\x16.kestrel.wire.HostListR\x05hosts\x12,\n" +
+	"\x04pool\x18P \x01(\v2\x18.kestrel.wire.PoolAnswerR\x04pool\x12+\n" +
 	"\x05parts\x18\x8c\x01 \x03(\v2\x14.kestrel.wire.AnswerR\x05parts\x12\x1b\n" +
 	"\bfollowed\x18\x8d\x01 \x01(\bR\bfollowed\x12\"\n" +
 	"\fearlier_cell\x18\x8e\x01 \x01(\x04R\vearlierCell\x12$\n" +
@@ -8049,7 +8131,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\x86\n" +
+	" \x01(\bR\vsharesLease\"\xc0\n" +
 	"\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -8079,6 +8161,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"bequeathed\x18\x16 \x01(\bR\n" +
 	"bequeathed\x12\x16\n" +
 	"\x06handed\x18\x18 \x01(\bR\x06handed\x12\x1c\n" +
+	"\tbalancing\x18P \x01(\bR\tbalancing\x12\x1a\n" +
+	"\bbalanced\x18Q \x01(\bR\bbalanced\x12\x1c\n" +
 	"\thanded_by\x18\x8d\x01 \x01(\x06R\bhandedBy\x12$\n" +
 	"\vvalue_bytes\x18\x17 \x01(\rH\x00R\n" +
 	"valueBytes\x88\x01\x01\x12\x18\n" +
@@ -8320,16 +8404,19 @@ var file_wire_cell_proto_goTypes = []any{
 	(*IdleRecord)(nil),          // 70: kestrel.wire.IdleRecord
 	(*Touch)(nil),               // 71: kestrel.wire.Touch
 	(*hostwire.AmendHosts)(nil), // 72: kestrel.wire.AmendHosts
-	(*Revert)(nil),              // 73: kestrel.wire.Revert
-	(*Expiry)(nil),              // 74: kestrel.wire.Expiry
-	(*Touched)(nil),             // 75: kestrel.wire.Touched
-	(*Reverted)(nil),            // 76: kestrel.wire.Reverted
-	(*hostwire.HostsQuery)(nil), // 77: kestrel.wire.HostsQuery
-	(*hostwire.HostList)(nil),   // 78: kestrel.wire.HostList
-	(Idle)(0),                   // 79: kestrel.wire.Idle
-	(*Episode)(nil),             // 80: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 81: kestrel.wire.QuotaUse
-	(*Loan)(nil),                // 82: kestrel.wire.Loan
+	(*Rebalance)(nil),           // 73: kestrel.wire.Rebalance
+	(*Revert)(nil),              // 74: kestrel.wire.Revert
+	(*Expiry)(nil),              // 75: kestrel.wire.Expiry
+	(*Touched)(nil),             // 76: kestrel.wire.Touched
+	(*Reverted)(nil),            // 77: kestrel.wire.Reverted
+	(*hostwire.HostsQuery)(nil), // 78: kestrel.wire.HostsQuery
+	(*PoolQuery)(nil),           // 79: kestrel.wire.PoolQuery
+	(*hostwire.HostList)(nil),   // 80: kestrel.wire.HostList
+	(*PoolAnswer)(nil),          // 81: kestrel.wire.PoolAnswer
+	(Idle)(0),                   // 82: kestrel.wire.Idle
+	(*Episode)(nil),             // 83: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 84: kestrel.wire.QuotaUse
+	(*Loan)(nil),                // 85: kestrel.wire.Loan
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,   // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -8355,100 +8442,103 @@ var file_wire_cell_proto_depIdxs = []int32{
 	19,  // 20: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
 	71,  // 21: kestrel.wire.Operation.touch:type_name -> kestrel.wire.Touch
 	72,  // 22: kestrel.wire.Operation.amend_hosts:type_name -> kestrel.wire.AmendHosts
-	18,  // 23: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
-	73,  // 24: kestrel.wire.Operation.revert:type_name -> kestrel.wire.Revert
-	8,   // 25: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	74,  // 26: kestrel.wire.Mutation.expiry:type_name -> kestrel.wire.Expiry
-	9,   // 27: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,   // 28: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	58,  // 29: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
-	9,   // 30: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17,  // 31: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,   // 32: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	44,  // 33: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	24,  // 34: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,   // 35: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	25,  // 36: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	43,  // 37: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	43,  // 38: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	25,  // 39: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	75,  // 40: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	76,  // 41: kestrel.wire.Result.reverted:type_name -> kestrel.wire.Reverted
-	2,   // 42: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	27,  // 43: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	28,  // 44: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	29,  // 45: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	35,  // 46: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	36,  // 47: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	77,  // 48: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	30,  // 49: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
-	29,  // 50: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
-	29,  // 51: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
-	37,  // 52: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
-	17,  // 53: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,   // 54: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	43,  // 55: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	38,  // 56: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	25,  // 57: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	40,  // 58: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	42,  // 59: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	44,  // 60: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	78,  // 61: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	37,  // 62: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
-	39,  // 63: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
-	74,  // 64: kestrel.wire.Record.expiry:type_name -> kestrel.wire.Expiry
-	3,   // 65: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	38,  // 66: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	41,  // 67: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
-	79,  // 68: kestrel.wire.Event.expired:type_name -> kestrel.wire.Idle
-	17,  // 69: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	24,  // 70: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	43,  // 71: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	62,  // 72: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	61,  // 73: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	80,  // 74: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	60,  // 75: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	81,  // 76: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,   // 77: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	34,  // 78: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
-	51,  // 79: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	46,  // 80: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	45,  // 81: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	47,  // 82: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	78,  // 83: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	34,  // 84: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
-	9,   // 85: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	65,  // 86: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	66,  // 87: kestrel.wire.Deal.vicinities:type_name -> kestrel.wire.Deal.Vicinity
-	9,   // 88: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	50,  // 89: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	50,  // 90: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	54,  // 91: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	54,  // 92: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
-	52,  // 93: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
-	41,  // 94: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
-	82,  // 95: kestrel.wire.SavedRecord.loan:type_name -> kestrel.wire.Loan
-	74,  // 96: kestrel.wire.SavedRecord.expiry:type_name -> kestrel.wire.Expiry
-	53,  // 97: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
-	53,  // 98: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
-	9,   // 99: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	67,  // 100: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	68,  // 101: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17,  // 102: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17,  // 103: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	69,  // 104: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	50,  // 105: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
-	59,  // 106: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,   // 107: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	64,  // 108: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	63,  // 109: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	59,  // 110: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25,  // 111: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	73,  // 23: kestrel.wire.Operation.rebalance:type_name -> kestrel.wire.Rebalance
+	18,  // 24: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
+	74,  // 25: kestrel.wire.Operation.revert:type_name -> kestrel.wire.Revert
+	8,   // 26: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	75,  // 27: kestrel.wire.Mutation.expiry:type_name -> kestrel.wire.Expiry
+	9,   // 28: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,   // 29: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	58,  // 30: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
+	9,   // 31: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17,  // 32: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,   // 33: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	44,  // 34: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	24,  // 35: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,   // 36: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	25,  // 37: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	43,  // 38: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	43,  // 39: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	25,  // 40: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	76,  // 41: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	77,  // 42: kestrel.wire.Result.reverted:type_name -> kestrel.wire.Reverted
+	2,   // 43: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	27,  // 44: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	28,  // 45: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	29,  // 46: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	35,  // 47: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	36,  // 48: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	78,  // 49: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	79,  // 50: kestrel.wire.Query.pool:type_name -> kestrel.wire.PoolQuery
+	30,  // 51: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
+	29,  // 52: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
+	29,  // 53: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
+	37,  // 54: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
+	17,  // 55: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,   // 56: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	43,  // 57: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	38,  // 58: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	25,  // 59: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	40,  // 60: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	42,  // 61: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	44,  // 62: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	80,  // 63: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	81,  // 64: kestrel.wire.Answer.pool:type_name -> kestrel.wire.PoolAnswer
+	37,  // 65: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
+	39,  // 66: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
+	75,  // 67: kestrel.wire.Record.expiry:type_name -> kestrel.wire.Expiry
+	3,   // 68: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	38,  // 69: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	41,  // 70: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
+	82,  // 71: kestrel.wire.Event.expired:type_name -> kestrel.wire.Idle
+	17,  // 72: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24,  // 73: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	43,  // 74: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	62,  // 75: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	61,  // 76: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	83,  // 77: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	60,  // 78: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	84,  // 79: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,   // 80: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	34,  // 81: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
+	51,  // 82: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	46,  // 83: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	45,  // 84: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	47,  // 85: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	80,  // 86: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	34,  // 87: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
+	9,   // 88: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	65,  // 89: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	66,  // 90: kestrel.wire.Deal.vicinities:type_name -> kestrel.wire.Deal.Vicinity
+	9,   // 91: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	50,  // 92: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	50,  // 93: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	54,  // 94: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	54,  // 95: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	52,  // 96: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
+	41,  // 97: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
+	85,  // 98: kestrel.wire.SavedRecord.loan:type_name -> kestrel.wire.Loan
+	75,  // 99: kestrel.wire.SavedRecord.expiry:type_name -> kestrel.wire.Expiry
+	53,  // 100: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
+	53,  // 101: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
+	9,   // 102: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	67,  // 103: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	68,  // 104: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17,  // 105: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17,  // 106: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	69,  // 107: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	50,  // 108: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
+	59,  // 109: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,   // 110: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	64,  // 111: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	63,  // 112: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	59,  // 113: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25,  // 114: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -8456,6 +8546,7 @@ func file_wire_cell_proto_init() {
 	if File_wire_cell_proto != nil {
 		return
 	}
+	file_wire_balance_proto_init()
 	file_wire_permit_proto_init()
 	file_wire_history_proto_init()
 	file_wire_group_proto_init()
@@ -8478,6 +8569,7 @@ func file_wire_cell_proto_init() {
 		(*Operation_CopyDrains)(nil),
 		(*Operation_Touch)(nil),
 		(*Operation_AmendHosts)(nil),
+		(*Operation_Rebalance)(nil),
 		(*Operation_RetirePool)(nil),
 		(*Operation_Follow)(nil),
 		(*Operation_Revert)(nil),
@@ -8493,6 +8585,7 @@ func file_wire_cell_proto_init() {
 		(*Query_Stats)(nil),
 		(*Query_Export)(nil),
 		(*Query_Hosts)(nil),
+		(*Query_Pool)(nil),
 		(*Query_Feed)(nil),
 		(*Query_Wanting)(nil),
 	}

@@ -36,8 +36,9 @@ const (
 	Episode_FAILBACK Episode_Cause = 3
 	Episode_HANDOFF  Episode_Cause = 4
 	// Another controller of the pool asked for them.
-	Episode_REQUEST Episode_Cause = 5
-	Episode_REVOKE  Episode_Cause = 6
+	Episode_REQUEST   Episode_Cause = 5
+	Episode_REVOKE    Episode_Cause = 6
+	Episode_REBALANCE Episode_Cause = 8
 )
 
 // Enum value maps for Episode_Cause.
@@ -51,16 +52,18 @@ var (
 		4: "HANDOFF",
 		5: "REQUEST",
 		6: "REVOKE",
+		8: "REBALANCE",
 	}
 	Episode_Cause_value = map[string]int32{
-		"SILENT":   0,
-		"CRASHED":  7,
-		"CLOSED":   1,
-		"DRAIN":    2,
-		"FAILBACK": 3,
-		"HANDOFF":  4,
-		"REQUEST":  5,
-		"REVOKE":   6,
+		"SILENT":    0,
+		"CRASHED":   7,
+		"CLOSED":    1,
+		"DRAIN":     2,
+		"FAILBACK":  3,
+		"HANDOFF":   4,
+		"REQUEST":   5,
+		"REVOKE":    6,
+		"REBALANCE": 8,
 	}
 )
 
@@ -294,7 +297,7 @@ var File_wire_history_proto protoreflect.FileDescriptor
 
 const file_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/history.proto\x12\fkestrel.wire\"\xbc\x04\n" +
+	"\x12wire/history.proto\x12\fkestrel.wire\"\xcb\x04\n" +
 	"\aEpisode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Episode.CauseR\x05cause\x12\x18\n" +
@@ -316,7 +319,7 @@ const file_wire_history_proto_rawDesc = "" +
 	"\rsilent_voters\x18\r \x01(\rR\fsilentVoters\x1a4\n" +
 	"\x04Heir\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\rR\arecords\"k\n" +
+	"\arecords\x18\x02 \x01(\rR\arecords\"z\n" +
 	"\x05Cause\x12\n" +
 	"\n" +
 	"\x06SILENT\x10\x00\x12\v\n" +
@@ -328,7 +331,8 @@ const file_wire_history_proto_rawDesc = "" +
 	"\aHANDOFF\x10\x04\x12\v\n" +
 	"\aREQUEST\x10\x05\x12\n" +
 	"\n" +
-	"\x06REVOKE\x10\x06B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x06REVOKE\x10\x06\x12\r\n" +
+	"\tREBALANCE\x10\bB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_history_proto_rawDescOnce sync.Once

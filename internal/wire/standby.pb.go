@@ -293,7 +293,9 @@ type Invitation struct {
 	// Asks for an answer at once, with the operation that the node has begun, if it had to.
 	Early bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
 	// Asks for this session's successor, and not for a key's next owner. The controller is then optional.
-	Leaver        *Leaver `protobuf:"bytes,9,opt,name=leaver,proto3" json:"leaver,omitempty"`
+	Leaver *Leaver `protobuf:"bytes,9,opt,name=leaver,proto3" json:"leaver,omitempty"`
+	// If set, only this session of the controller is meant.
+	Session       uint64 `protobuf:"fixed64,80,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *Invitation) GetLeaver() *Leaver {
 		return x.Leaver
 	}
 	return nil
+}
+
+func (x *Invitation) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
 }
 
 // Leaver is a session that drains or closes.
@@ -560,7 +569,7 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +
 	"\n" +
 	"capacities\x18\x03 \x03(\rR\n" +
-	"capacities\"\xec\x01\n" +
+	"capacities\"\x86\x02\n" +
 	"\n" +
 	"Invitation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
@@ -573,7 +582,8 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05early\x18\b \x01(\bR\x05early\x12,\n" +
-	"\x06leaver\x18\t \x01(\v2\x14.kestrel.wire.LeaverR\x06leaver\"\x8e\x01\n" +
+	"\x06leaver\x18\t \x01(\v2\x14.kestrel.wire.LeaverR\x06leaver\x12\x18\n" +
+	"\asession\x18P \x01(\x06R\asession\"\x8e\x01\n" +
 	"\x06Leaver\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x128\n" +

@@ -3,7 +3,7 @@
 This package talks to one node's HTTP port. A controller that must fail over uses kestrel.sidecar.
 """
 
-from .client import Answer, Census, Change, Client, FeedBatch, Host, Record, Total, space_key
+from .client import Answer, Census, Change, Client, FeedBatch, Host, Peer, Record, Total, space_key
 from .errors import (
     Compacted,
     Denied,
@@ -41,6 +41,7 @@ __all__ = [
     "Lease",
     "NotFound",
     "OverQuota",
+    "Peer",
     "Record",
     "Refused",
     "Session",

@@ -63,6 +63,22 @@ class FeedBatch:
 
 
 @dataclass(frozen=True)
+class Peer:
+    """One controller of a pool. capacity is how many records it may inherit, and spare how many more."""
+
+    name: str
+    site: str
+    region: str
+    held: int
+    capacity: int
+    spare: int
+    draining: bool
+
+    def __str__(self) -> str:
+        return f"{self.name}@{self.site}"
+
+
+@dataclass(frozen=True)
 class Host:
     id: str
     site: str
@@ -124,6 +140,10 @@ def _record(fields: Message) -> Record:
     )
 
 
+def peer_of(fields: Message) -> Peer:
+    return Peer(*(fields[each.name] for each in dataclasses.fields(Peer)))
+
+
 def _change(fields: Message) -> Change:
     return Change(fields["kind"], int(fields["revision"]), _record(fields["record"]))
 
@@ -137,6 +157,13 @@ class Client:
     def get(self, key: str) -> Record:
         """Read a record linearizably."""
         return _record(self.transport.call("Ownership/Get", {"key": key})["record"])
+
+    def peers(self, pool: str) -> list[Peer]:
+        """List the controllers of a pool that may hold any of the caller's keys. It asks every cell."""
+        answer = self.transport.call("Ownership/Peers", {"pool": pool})
+        if answer["missing"]:
+            raise Refused(f"these cells do not answer: {', '.join(answer['missing'])}")
+        return list(map(peer_of, answer["peers"]))
 
     def records(self, prefix: str = "", *, owner: str = "", values: bool = False) -> Iterator[Record]:
         """List records in key order."""

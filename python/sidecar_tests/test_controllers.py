@@ -231,6 +231,14 @@ class ControllerTest(unittest.TestCase):
             host, lease = session.place("", {"eggs": 2}, b"job")
             self.assertEqual((host.id, lease.held, lease.value), ("python-host", True, b"job"))
 
+    def test_peers(self) -> None:
+        session = self.session("a", capacity=7)
+        session.wait_standby()
+        session.acquire(self.key)
+        (peer,) = self.client.peers(self.name)
+        self.assertEqual((str(peer), peer.held, peer.spare), (f"{self.name}a@{session.site}", 1, 7))
+        self.assertRaises(kestrel.Invalid, self.client.peers, "")
+
     def test_reserve(self) -> None:
         def offered() -> list[kestrel.Host]:
             self.client.report(

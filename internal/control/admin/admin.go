@@ -33,6 +33,8 @@ type Server struct {
 	Observer *overview.Observer
 	// AnswersAt reports whether a new connection to a peer address finds a site's node.
 	AnswersAt func(ctx context.Context, site, addr string) bool
+	// Invite has a controller's session attach to the cell of a key, and reports whether it has.
+	Invite func(ctx context.Context, session uint64, controller, key string) bool
 }
 
 // Status implements kestrelv1.AdminServer.

@@ -177,6 +177,7 @@ func (e *event) tell() *kestrelv1.Failover {
 var causeWords = map[string]string{
 	"silent": "fell silent", "crashed": "crashed", causeDark: "went dark with its region", "closed": "closed", "drain": "was drained",
 	"failback": "gave back", "handoff": "handed off", "request": "was asked", "revoke": "was revoked",
+	"rebalance": "was rebalanced",
 }
 
 // Sentence tells of a failover in words, all but its time.

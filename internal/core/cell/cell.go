@@ -45,7 +45,7 @@ func New(config replica.Config, now time.Duration) (*Cell, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Replica = member
+	c.Replica, c.state.Chores = member, member
 	c.state.RevertWaits = func() bool { return !c.May(&c.revertChore) }
 	// Beyond its founding entry, the log has touches that are about to be dated anew.
 	if member.LastIndex() > 1 {

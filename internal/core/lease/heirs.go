@@ -166,8 +166,8 @@ func (d *dealer) choose(lot []*record, keeper *session) *session {
 	return cmp.Or(best.session, lastResort)
 }
 
-// unwritten reports whether a record's owner has inherited it, and has yet to write it.
-func (r *record) unwritten() bool { return r.inherited && r.sequence == 0 }
+// unwritten reports whether a record's owner has inherited it in a failover, and has yet to write it.
+func (r *record) unwritten() bool { return r.inherited && r.sequence == 0 && !r.balanced }
 
 // noteFirstWrite comes before a record stops being unwritten.
 func (s *State) noteFirstWrite(r *record) {

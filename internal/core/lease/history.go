@@ -111,6 +111,8 @@ func (s *State) noteLeaving(r *record) {
 	case !r.recalled, r.loan != 0 && r.next.to == c.id && !requested(r):
 	case requested(r) || r.next.to == c.id:
 		s.notePlanned(r, wire.Episode_REQUEST)
+	case r.next.balances:
+		s.notePlanned(r, wire.Episode_REBALANCE)
 	case c.Draining:
 		s.notePlanned(r, wire.Episode_DRAIN)
 	case r.next.to != 0:

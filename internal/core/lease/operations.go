@@ -109,6 +109,8 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.drain(SessionID(operation.Session), kind.Drain)
 	case *wire.Operation_AmendHosts:
 		return s.amendHosts(h, kind.AmendHosts)
+	case *wire.Operation_Rebalance:
+		return s.rebalance(kind.Rebalance)
 	case *wire.Operation_RetirePool:
 		return s.retirePool(kind.RetirePool)
 	case *wire.Operation_Follow:

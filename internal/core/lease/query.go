@@ -61,6 +61,8 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 		answer = &wire.Answer{Stats: s.census(kind.Stats, s.stats())}
 	case *wire.Query_Wanting:
 		answer, news = s.wanting(kind.Wanting)
+	case *wire.Query_Pool:
+		answer = s.queryPool(kind.Pool)
 	case *wire.Query_Hosts:
 		answer = s.queryHosts(kind.Hosts)
 	case *wire.Query_Export:

@@ -213,6 +213,7 @@ func (s *State) disown(r *record) {
 	}
 	r.owner, r.recalled, r.inherited, r.together, r.edit().loan = claim{}, false, false, false, 0
 	r.edit().unanswered, r.withdrawn, r.addressed, r.edit().unheard = 0, false, false, nil
+	r.edit().balanced = false
 }
 
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if
@@ -279,7 +280,7 @@ func (r *record) grantWith(value []byte) *wire.Grant {
 	return &wire.Grant{
 		Key: r.key, Fence: uint64(r.fence), Value: value, Version: r.version, Bundle: r.bundle,
 		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch, Unheard: r.isUnheard(),
-		AwaitsRenewal: r.handedBy() != 0,
+		AwaitsRenewal: r.handedBy() != 0, Balanced: r.balanced,
 	}
 }
 

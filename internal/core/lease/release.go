@@ -13,6 +13,8 @@ type succession struct {
 	inherits, handed bool
 	// by is the session that handed the record over, if by a bare name that fits another session too.
 	by SessionID
+	// balances says that a rebalance has chosen the successor.
+	balances bool
 }
 
 // leased returns the record if the caller holds it under the fence.
@@ -176,6 +178,9 @@ func (s *State) passOn(lot []*record) {
 		default:
 			s.pass(r, claim{session: successor})
 			r.addressed = next.handed && s.has(addressedGrants)
+		}
+		if next.balances && successor != nil && r.owner.session == successor {
+			s.reindex(r, func() { r.edit().balanced = true })
 		}
 	}
 	s.arrived(lot)

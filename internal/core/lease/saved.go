@@ -180,7 +180,7 @@ func (r *record) saveInto(saved *wire.SavedRecord, owner *wire.Claim) *wire.Save
 	*saved = wire.SavedRecord{
 		Version: r.version, Fence: uint64(r.fence), Sequence: r.sequence, Bundle: r.bundle, Pool: r.pool, Origin: r.origin,
 		Position: r.position, Quiet: r.quiet, Repeated: r.repeated, Inherited: r.inherited, Recalled: r.recalled,
-		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, HandedBy: uint64(r.next.by), Orphan: r.orphan, Owner: r.owner.saveInto(owner),
+		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, HandedBy: uint64(r.next.by), Balancing: r.next.balances, Balanced: r.balanced, Orphan: r.orphan, Owner: r.owner.saveInto(owner),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
 		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard, Pending: r.pending,
@@ -220,9 +220,9 @@ func savedWaiter(c claim, saved *wire.Claim) waiter {
 func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.version, r.fence, r.sequence, r.edit().pool, r.edit().origin = saved.Version, Fence(saved.Fence), saved.Sequence, saved.Pool, saved.Origin
 	r.position, r.quiet, r.repeated, r.inherited = saved.Position, saved.Quiet, saved.Repeated, saved.Inherited
-	r.recalled, r.edit().next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed, SessionID(saved.HandedBy)}, saved.Orphan
+	r.recalled, r.edit().next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed, SessionID(saved.HandedBy), saved.Balancing}, saved.Orphan
 	r.acquired, r.provisional, r.edit().lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
-	r.together, r.refused = saved.Together, saved.Refused
+	r.together, r.refused, r.edit().balanced = saved.Together, saved.Refused, saved.Balanced
 	r.park(saved.Owner, saved.Queue)
 	r.edit().unanswered, r.withdrawn, r.edit().takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed
 	if saved.Before != nil {

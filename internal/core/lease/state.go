@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/kestrel/internal/core/order"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
@@ -44,6 +45,9 @@ type State struct {
 	// Both are local, and bear only on surveys.
 	Wanting uint64
 	Missed  func(SessionID) bool
+	// Chores, if set, paces rebalances. It is local, and bears only on the answers to them.
+	Chores    Chores
+	balancing order.Chore
 	// RegionOf, if set, places a site. It is local, and bears only on surveys.
 	RegionOf func(site string) string
 

@@ -33,6 +33,8 @@ type likeness struct {
 	pool   string
 	origin string
 	next   succession
+	// balanced says that the lease came by a rebalance, which must not pass for a failover.
+	balanced bool
 	// lastOwner is the session that last held an unowned record of a bundle.
 	lastOwner SessionID
 	// takenFrom is the session from which an operator has revoked the record, until its next lease.

@@ -12,7 +12,7 @@ const fewGrants = 64
 func noteInheritance(page []*wire.Grant) {
 	inherited := 0
 	for _, grant := range page {
-		if grant.Kind == wire.Grant_GRANTED && grant.Acquire == 0 && !grant.Repeated && !grant.Recalled {
+		if grant.Kind == wire.Grant_GRANTED && grant.Acquire == 0 && !grant.Repeated && !grant.Recalled && !grant.Balanced {
 			inherited++
 		}
 	}

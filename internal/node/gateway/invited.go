@@ -20,7 +20,8 @@ func (g *Server) invited(invitation *wire.Invitation, answer func(*wire.Invitati
 		return
 	}
 	for _, s := range g.namesakes(invitation.Controller) {
-		if s.accept(invitation, answer) {
+		meant := invitation.Session == 0 || invitation.Session == s.who.session
+		if meant && s.accept(invitation, answer) {
 			return
 		}
 	}

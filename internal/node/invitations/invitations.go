@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -110,6 +111,15 @@ func (n *Inviter) whereabouts(controller, home string) []string {
 // Invite asks nodes to attach a controller to a key's cell, and returns the answer that it is attached, or nil.
 // For a handoff, the operation that will attach it is answer enough, and the time since its owner stopped counts. That is zero for a preparation.
 func (n *Inviter) Invite(controller, home, key string, deadline, stoppedAt time.Time) *wire.InvitationAnswer {
+	return n.invite(0, controller, home, key, deadline, stoppedAt)
+}
+
+// InviteSession prepares for one of a controller's sessions, and reports whether that is attached.
+func (n *Inviter) InviteSession(session uint64, controller, key string, deadline time.Time) bool {
+	return n.invite(session, controller, limits.HomeOf(key), key, deadline, time.Time{}) != nil
+}
+
+func (n *Inviter) invite(session uint64, controller, home, key string, deadline, stoppedAt time.Time) *wire.InvitationAnswer {
 	sites, patience := n.whereabouts(controller, home), preparePatience
 	handoff := !stoppedAt.IsZero()
 	if handoff {
@@ -121,6 +131,7 @@ func (n *Inviter) Invite(controller, home, key string, deadline, stoppedAt time.
 	}
 	i := n.newInvitation(controller, home, key, 2*len(sites)*invitationTries)
 	defer i.Close()
+	i.message.Session = session
 	for range invitationTries {
 		for _, site := range sites {
 			n.send(site, &wire.StandbyMessage{Invitation: i.message})

@@ -46,7 +46,9 @@ func (r *Registrar) RegisterService(description *grpc.ServiceDesc, service any) 
 		}
 	}
 	for i, method := range description.Streams {
-		if changes(prefix + method.StreamName) {
+		if prefix+method.StreamName == kestrelv1.Admin_Rebalance_FullMethodName {
+			noted.Streams[i].Handler = r.rebalance
+		} else if changes(prefix + method.StreamName) {
 			noted.Streams[i].Handler = func(service any, stream grpc.ServerStream) error {
 				r.Trail.Changed(stream.Context(), shortName(prefix+method.StreamName), "begun")
 				return method.Handler(service, stream)
@@ -54,6 +56,20 @@ func (r *Registrar) RegisterService(description *grpc.ServiceDesc, service any) 
 		}
 	}
 	r.ServiceRegistrar.RegisterService(&noted, service)
+}
+
+// rebalance notes the stream as a call with one answer, so that the trail has its pool and its outcome.
+func (r *Registrar) rebalance(service any, stream grpc.ServerStream) error {
+	request := &kestrelv1.RebalanceRequest{}
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
+	info := &grpc.UnaryServerInfo{FullMethod: kestrelv1.Admin_Rebalance_FullMethodName}
+	_, err := r.intercept(stream.Context(), request, info, func(context.Context, any) (any, error) {
+		reports := &grpc.GenericServerStream[kestrelv1.RebalanceRequest, kestrelv1.RebalanceProgress]{ServerStream: stream}
+		return nil, service.(kestrelv1.AdminServer).Rebalance(request, reports)
+	})
+	return err
 }
 
 func shortName(method string) string { return strings.TrimPrefix(method, "/kestrel.v1.") }

@@ -9,7 +9,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 
-from ..client import Answer, Census, Change, FeedBatch, Host, Record, Total
+from ..client import Answer, Census, Change, FeedBatch, Host, Peer, Record, Total, peer_of
 from ..clock import now
 from ..deadline import Deadline
 from ..errors import Invalid, Refused, Unknown
@@ -66,6 +66,10 @@ class Client:
         """Say where a key is stored, whether or not the record exists."""
         found = self._call("locate", key=key)
         return Location(found["cell"], found["leader"], found["voters"])
+
+    def peers(self, pool: str) -> list[Peer]:
+        """List the controllers of a pool that may hold any of the caller's keys. It asks every cell."""
+        return list(map(peer_of, self._call("peers", pool=pool)))
 
     def records(self, prefix: str = "", *, owner: str = "", values: bool = False) -> Iterator[Record]:
         """List records in key order."""

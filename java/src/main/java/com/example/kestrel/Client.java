@@ -43,6 +43,11 @@ public final class Client {
         return Json.GSON.fromJson(call(new Request("locate").with("key", key), Reason.REFUSED), Location.class);
     }
 
+    /** Lists the controllers of a pool that may hold any of the caller's keys. It asks every cell. */
+    public List<Peer> peers(String pool) {
+        return List.of(Json.GSON.fromJson(call(new Request("peers").with("pool", pool), Reason.REFUSED), Peer[].class));
+    }
+
     /** Lists records with their values, in key order. It is no snapshot. Close the stream. */
     public Stream<Entry> list(String prefix) {
         return list(prefix, "", true);

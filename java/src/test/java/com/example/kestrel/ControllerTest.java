@@ -285,6 +285,15 @@ final class ControllerTest {
     }
 
     @Test
+    void peers() {
+        Session session = open(controller("a").capacity(7));
+        session.awaitStandby();
+        session.create(key, VALUE);
+        assertEquals(List.of(new Peer(name + "a", session.site(), "r0", 1, 7, 7, false)), client.peers(name));
+        assertFails(Reason.INVALID, () -> client.peers(""));
+    }
+
+    @Test
     void announceAndRetire() throws InterruptedException {
         String[] hosts = LongStream.range(0, 100).mapToObj(number -> "java-coming-" + number).toArray(String[]::new);
         client.announce(hosts);
