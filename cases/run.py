@@ -124,9 +124,11 @@ def isolate(argv: list[str], under: list[str], capture: bool) -> Result:
         own = {"CASE_IS_ISOLATED": "1", "PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch}
         case = "/".join(Path(argv[0]).parts[-2:])
         presence = {"KESTREL_PRESENCE": "off"} if case in listed("silent-deaths.txt") else {}
+        ours = Path(argv[0]).resolve().is_relative_to(HERE)
+        spread = {"VOTER_SPREAD": "2-2-1"} if ours and case not in listed("default-voters.txt") else {}
         done = subprocess.run(
             command,
-            env=presence | os.environ | own,
+            env=presence | spread | os.environ | own,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE if capture else None,
             stderr=subprocess.STDOUT,
@@ -219,7 +221,8 @@ def main() -> int:
         parser.error("--at-once and --tries must be 1 or more")
     os.chdir(HERE.parent)
     cases, known = every_case(), listed("known-issues.txt")
-    for name in args.names + known + listed("silent-deaths.txt") + listed("rare-issues.txt"):
+    lists = ("silent-deaths.txt", "rare-issues.txt", "default-voters.txt")
+    for name in args.names + known + [name for file in lists for name in listed(file)]:
         if not any(name in (case, area_of(case)) for case in cases):
             parser.error(f"{name} is no case or area")
     if args.names:

@@ -49,3 +49,14 @@ It did not read the transport, canvassers, lists across homes or virtual time, a
 
 - Python's `test_reserve` expected a session with a pool to be refused. It now expects that reservation to be made, and to stay booked after its session has closed. Java's `scanAndReserve` makes its last reservation in a pool, and checks the same.
 - `everyMethodIsGuarded` lists the new `Peers` among the calls that a controller may make. `TestOnlyOperatorsRebalanceAndControllersSeeOnlyTheirOwnPeers` checks what that shows.
+## Changed for six voters
+
+These changes are model-made, and want a second reader. [Six voters](six-voters.md) has the reasons.
+
+| Test | Change | Why |
+|---|---|---|
+| Cases that use `lib/launcher.py` | The runner names the spread `2-2-1` in their topologies, unless they are in `default-voters.txt` | They aim their faults at five voters, which they had before and existing fleets keep |
+| The drills `burst-reboot`, `dark-then-reboot` and `parents-stopped`; the admin tests that use `startFive`; `TestAFeedMissesNothingThroughRestartsMovesAndNewVoters`; the steward's `newFleet` | Name five voters | The same. `burst-reboot-of-six` is new, and allows no operator |
+| The simulator's check that an entry is on a majority | Six voters count as five while the committed log has one benched | That is the new rule. At all other times it still demands four |
+| `TestApplyingAFileMakesTheMapsDescribeIt`, `TestANewRegionIsFoundedOnSitesThatAnswer`, `TestNoFileChangesTheNumberOfVoters`, `TestAFormatIsTurnedOnJustWhenThatStopsNoNodeAndNoGroup` | Expect six voters, of which three are no majority | Their fleets now get six |
+| `TestParse` | A file that names no spread has none | It now depends on the cluster's voters |

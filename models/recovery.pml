@@ -49,6 +49,8 @@
  * BROKEN 16: a run voids the earlier one as soon as it is heard.
  * BROKEN 17: a leader swaps a run in although its majority needs the earlier one.
  * BROKEN 18: a recovery election names a run although too few sites answer.
+ * BROKEN 19: four of six voters win a recovery election, if they have state.
+ * BROKEN 20: a site counts only the old voters until it has applied the end of their change, as if there were no joint membership.
  */
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1) + ((set) >> 6 & 1))
 #ifndef RESEATED
@@ -93,7 +95,7 @@ mtype = { follower, candidate, inRecoveryElection, leader };
 #define STEPS(entries) (((entries) & CHANGES(1) -> 1 : 0) + ((entries) & CHANGES(2) -> 1 : 0))
 #define MAY_LEAD ((STANDS | 2) & ME)
 #define OLD (view[self] < 2 -> FIRST : SECOND)
-#define NEW (view[self] < 1 -> FIRST : SECOND)
+#define NEW (view[self] < 1 + (BROKEN == 20) -> FIRST : SECOND)
 #define MOST(set, voters) (COUNT((set) & (voters)) > COUNT(voters) / 2)
 #define MAJORITY(set) (MOST(set, OLD) && MOST(set, NEW))
 
@@ -248,7 +250,8 @@ inline hear(from) {
 #define PROOF_MEETS_EVERY_MAJORITY(voters) (MOST(support[self] & ~late[self], voters) && \
 	2 * COUNT(withProof[self] & ~late[self] & (voters)) + (BROKEN == 8) >= COUNT(voters))
 #define ALL_BUT_ONE(voters) (BROKEN == 7 && COUNT(withState[self] & (voters)) >= COUNT(voters) - 1)
-#define ENOUGH_OF(voters) (ALL_ANSWER(voters) || PROOF_MEETS_EVERY_MAJORITY(voters) || ALL_BUT_ONE(voters))
+#define FIVE_OF_SIX(voters) (COUNT(voters) == 6 && COUNT(withState[self] & ~late[self] & (voters)) >= 5 - (BROKEN == 19))
+#define ENOUGH_OF(voters) (ALL_ANSWER(voters) || FIVE_OF_SIX(voters) || PROOF_MEETS_EVERY_MAJORITY(voters) || ALL_BUT_ONE(voters))
 #define ENOUGH (ENOUGH_OF(OLD) && ENOUGH_OF(NEW))
 #define PRESENT (FIRST & ~ABSENT)
 #define RECOVERS(proven) (ABSENT == 0 || MOST(PRESENT, FIRST) && 2 * COUNT(proven) >= N)

@@ -48,6 +48,15 @@ def topology_of(hosts: dict[str, str], trip: Trip) -> str:
     return text
 
 
+def with_spread(lines: str, spread: str) -> str:
+    """A topology's first lines, with a voter_spread unless they name one."""
+    if spread and "voter_spread" not in lines:
+        lines, found = re.subn(r"(?m)^settings: *\{", f"settings: {{voter_spread: {spread}, ", lines)
+        if not found:
+            lines = f"settings: {{voter_spread: {spread}}}\n{lines}"
+    return lines and lines + "\n"
+
+
 def slow_syncs(seconds: float) -> list[str]:
     """A command that makes every synced write so much longer. Add a process's ID after -p, or a command."""
     calls = "pwrite64,fsync,fdatasync"
@@ -136,7 +145,7 @@ class Fleet:
 
     def describe(self) -> None:
         with open(self.topology, "w") as file:
-            file.write(self.settings and self.settings + "\n")
+            file.write(with_spread(self.settings, os.environ.get("VOTER_SPREAD", "")))
             file.write(topology_of({site: self.ip[site] for site in self.members()}, self.trip))
 
     def init(self, *flags: str) -> str:

@@ -82,7 +82,7 @@ func (m *mirror) matchesTheCluster() {
 func TestAFeedMissesNothingThroughRestartsMovesAndNewVoters(t *testing.T) {
 	t.Parallel()
 	const seed = 1
-	u := user{T: t, Cluster: launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 2}})}
+	u := user{T: t, Cluster: launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 2}, Customize: launchtest.FiveVoters})}
 	o := &launchtest.Operator{Cluster: u.Cluster, T: t, At: u.Sites[5]}
 	c, random := o.Dial(), rand.New(rand.NewPCG(seed, 0))
 	session := o.Session(c, client.Controller{Name: "writer"})

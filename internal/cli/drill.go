@@ -91,7 +91,8 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.DurationVar(&o.Calm, "calm", o.Calm, "how long traffic is measured before the fault")
 	flags.DurationVar(&o.FaultFor, "fault-for", 0, "the least that a fault lasts (default: the drill's own time)")
 	if scenario.Name == "region-dark" {
-		flags.BoolVar(&o.Repair, "repair", false, "stay dark until every group has five voters again, and time that")
+		flags.BoolVar(&o.Repair, "repair", false, "stay dark until every group has all its voters again, and time that")
+		flags.StringVar((*string)(&o.SlowSurvivor), "slow-survivor", "", "give one `voter` of the first lost cell a tenth of its processor time: leader, near or far")
 	}
 	if scenario.Name == "rolling-upgrade" {
 		flags.StringVar(&o.Next, "next", "", "the `program` of the release to upgrade to (default: the same one)")
@@ -134,7 +135,7 @@ func shapeFlags(flags *pflag.FlagSet, s *drill.Shape) {
 	flags.BoolVar(&s.Uneven, "uneven", false, "give sites from one to eight shares of the records")
 	flags.DurationVar(&s.RoundTrip, "round-trip", 0, "the round trip between all regions (default: 80 to 250 ms)")
 	flags.IntVar(&s.Settings.SitesPerCell, "sites-per-cell", s.Settings.SitesPerCell, "how many sites' homes one cell stores (default 5)")
-	flags.StringVar(&s.Settings.VoterSpread, "voter-spread", s.Settings.VoterSpread, "a quorum's voters in its own region and in each backup")
+	flags.StringVar(&s.Settings.VoterSpread, "voter-spread", s.Settings.VoterSpread, "a quorum's voters in its own region and in each backup, such as 1-2-2 (default: 2-2-2 where that fits)")
 }
 
 func workloadFlags(flags *pflag.FlagSet, w *load.Workload) {

@@ -57,7 +57,7 @@ func Load(path string) (*Topology, error) {
 
 // Parse validates the contents of a topology file.
 func Parse(data []byte) (*Topology, error) {
-	f := file{Version: fileVersion, Cluster: defaultCluster, Settings: Settings{}.WithDefaults()}
+	f := file{Version: fileVersion, Cluster: defaultCluster}
 	if err := yamlfile.Decode(data, &f); err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ regions:
 func TestParse(t *testing.T) {
 	fleet, err := topology.Parse([]byte(sample))
 	require.NoError(t, err)
-	require.Equal(t, topology.Settings{SitesPerCell: 4, VoterSpread: "2-2-1"}, fleet.Settings)
+	require.Equal(t, topology.Settings{SitesPerCell: 4}, fleet.Settings)
 	require.Equal(t, 80*time.Millisecond, fleet.RoundTrip("west", "east"))
 	site, _ := fleet.Site("007")
 	require.Equal(t, topology.Site{

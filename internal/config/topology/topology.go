@@ -63,11 +63,10 @@ type Topology struct {
 // New indexes regions, which the caller must not change afterwards, under the default settings.
 func New(regions []Region) *Topology {
 	t := &Topology{
-		Cluster:  defaultCluster,
-		Settings: Settings{}.WithDefaults(),
-		Regions:  regions,
-		sites:    map[string]*Site{},
-		regions:  map[string]Region{},
+		Cluster: defaultCluster,
+		Regions: regions,
+		sites:   map[string]*Site{},
+		regions: map[string]Region{},
 	}
 	for _, region := range regions {
 		t.regions[region.Name] = region

@@ -106,7 +106,7 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive), checkGrowth(atlas, file), checkSpread(atlas, file)); err != nil {
 		return a, err
 	}
-	if settings := directory.SettingsEntry(file.Settings); !proto.Equal(settings, atlas.Root().Settings) {
+	if settings := directory.SettingsEntry(file.Settings.For(atlas.Voters())); !proto.Equal(settings, atlas.Root().Settings) {
 		a.change(group.Root, "set sites_per_cell %d and voter_spread %s, with a ttl of %v",
 			settings.SitesPerCell, settings.VoterSpread, file.Settings.SessionTTL()).Settings = settings
 	}
@@ -320,9 +320,10 @@ func (a *application) validate() error {
 
 // checkSpread refuses a change that speaks of another number of voters.
 func checkSpread(atlas directory.Atlas, file *topology.Topology) error {
-	spread := file.Settings.VoterSpread
+	settings := file.Settings.For(atlas.Voters())
+	spread := settings.VoterSpread
 	changes := spread != atlas.Root().GetSettings().GetVoterSpread()
-	if changes && (spread == topology.SixVoters) != (atlas.Voters() == 6) {
+	if changes && (settings.Voters() == 6) != (atlas.Voters() == 6) {
 		return failf(route.ErrRefused, "voter_spread %s does not suit a cluster of %d voters, and %s", spread, atlas.Voters(), placement.Resizing)
 	}
 	return nil

@@ -32,7 +32,7 @@ func allAnswer() *topology.Topology { return fleetOf(0, 3, 3, 3) }
 func TestApplyingAFileMakesTheMapsDescribeIt(t *testing.T) {
 	file := fleetOf(time.Millisecond, 4, 3, 3, 2, 1)
 	file.Regions[1].Sites[0].PeerAddr = "elsewhere.test:1"
-	file.Settings.VoterSpread = "1-2-2"
+	file.Settings.VoterSpread = "1-2-2-1"
 	atlas := foundedAtlas()
 	plan, err := planApply(atlas, file, allAnswer)
 	if err != nil {
@@ -95,7 +95,7 @@ func TestANewRegionIsFoundedOnSitesThatAnswer(t *testing.T) {
 	plan, err := planApply(foundedAtlas(), fleetOf(0, 3, 3, 3, 3), answering)
 	require.NoError(t, err)
 	voters := plan.changes[group.Root].Quorums[0].Voters
-	require.Len(t, voters, 5)
+	require.Len(t, voters, 6)
 	for _, site := range voters {
 		require.NotEmpty(t, answering().RegionOf(site), site)
 	}
@@ -160,8 +160,12 @@ func TestARevivedRegionBringsBackNoSiteThatWasRetiredByItself(t *testing.T) {
 
 func TestNoFileChangesTheNumberOfVoters(t *testing.T) {
 	five, six := fleetOf(0, 3, 3, 3), fleetOf(0, 3, 3, 3)
-	six.Settings.VoterSpread = topology.SixVoters
+	five.Settings.VoterSpread, six.Settings.VoterSpread = topology.FiveVoters, topology.SixVoters
 	for _, founded := range []*topology.Topology{five, six} {
+		unchanged, _ := directory.Atlas{}.With(directory.Founding(founded)...)
+		plan, err := planApply(unchanged, fleetOf(0, 3, 3, 3), allAnswer)
+		require.NoError(t, err)
+		require.Empty(t, plan.changes, "a file that names no spread suits either")
 		for _, file := range []*topology.Topology{five, six} {
 			atlas, _ := directory.Atlas{}.With(directory.Founding(founded)...)
 			if _, err := planApply(atlas, file, allAnswer); (err == nil) != (file == founded) {

@@ -34,7 +34,7 @@ func (o *operator) together(first, second []string) (exits []int) {
 }
 
 func TestChangesOfTheFleetTakeTurns(t *testing.T) {
-	o := start(t, "r0-s0", 2, 2, 2)
+	o := startFive(t, "r0-s0", 2, 2, 2)
 	for try := range 8 {
 		apply := func(region int) []string {
 			regions, port := slices.Clone(o.Topology.Regions), 3*(2*try+region)+1
@@ -58,7 +58,7 @@ func TestChangesOfTheFleetTakeTurns(t *testing.T) {
 }
 
 func TestARetirementEndsOrIsRefused(t *testing.T) {
-	o := start(t, "r1-s0", 2, 2, 1, 2)
+	o := startFive(t, "r1-s0", 2, 2, 1, 2)
 	_, err := o.Grow([]int{2, 2, 1, 2, 2})
 	require.NoError(t, err)
 	o.Expect(0, "add region r4", "admin", "apply", o.Files.Topology())
@@ -139,7 +139,7 @@ func TestAFounderWithANewDiskFindsSitesThatHaveMoved(t *testing.T) {
 }
 
 func TestADrainEndsWithoutAnotherRegionsQuorum(t *testing.T) {
-	o := start(t, "r0-s0", 3, 2, 2)
+	o := startFive(t, "r0-s0", 3, 2, 2)
 	o.Expect(0, "holds no replicas", "admin", "drain", "r0-s0")
 	// The root is group 1, so this is group 4.
 	far := groupNamed(o.await("a healthy cluster", healthy), "region-3")

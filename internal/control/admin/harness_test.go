@@ -20,8 +20,17 @@ import (
 type operator struct{ launchtest.Operator }
 
 func start(t *testing.T, at string, sites ...int) *operator {
+	return startAs(t, at, launch.Spec{Sites: sites})
+}
+
+// startFive is for tests that count on the sites which five voters leave free.
+func startFive(t *testing.T, at string, sites ...int) *operator {
+	return startAs(t, at, launch.Spec{Sites: sites, Customize: launchtest.FiveVoters})
+}
+
+func startAs(t *testing.T, at string, spec launch.Spec) *operator {
 	t.Parallel()
-	cluster := launchtest.Start(t, launch.Spec{Sites: sites})
+	cluster := launchtest.Start(t, spec)
 	o := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Site(at)}}
 	o.await("a healthy cluster", healthy)
 	return o

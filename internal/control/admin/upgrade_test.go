@@ -25,7 +25,7 @@ func TestAFormatIsTurnedOnJustWhenThatStopsNoNodeAndNoGroup(t *testing.T) {
 		}
 		everyGroupAnswers := !slices.ContainsFunc(atlas.Groups(), func(p directory.Placed) bool {
 			silent := slices.DeleteFunc(slices.Clone(p.Voters), func(site string) bool { return formats[site] != 0 })
-			return 2*len(silent) > len(p.Voters)
+			return 2*len(silent) >= len(p.Voters)
 		})
 		next, err := planFormat(atlas, formats, force)
 		switch {

@@ -24,7 +24,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	}
 	status.Regions = describeRegions(s, status.Groups)
 	describePlacement(status, s)
-	judge(status, s.fleet)
+	judge(status, s.fleet, s.atlas.Voters())
 	describeRecords(status, cells, s.fleet)
 	describeQuotas(status, s.atlas.Root().GetQuotas(), cells)
 	degrade(status, closedHomes(cells)...)

@@ -12,7 +12,7 @@ import (
 
 // judge fills in the health, the verdict and the warnings. The verdict is about cells alone,
 // because records need no other group.
-func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
+func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology, voters int) {
 	status.Health, status.SurvivesSites = kestrelv1.StatusResponse_HEALTHY, math.MaxInt32
 	var down []string
 	cells := 0
@@ -20,7 +20,7 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 		if g.Creating {
 			continue
 		}
-		if g.Leader == "" || lacksVoter(g) {
+		if g.Leader == "" || lacksVoter(g, voters) {
 			status.Health = kestrelv1.StatusResponse_DEGRADED
 		}
 		if g.Kind != kestrelv1.GroupStatus_CELL {
@@ -59,21 +59,21 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 	}
 	status.Warnings = slices.Concat(siteWarnings(status.Regions), upgradeWarnings(status), groupWarnings(status.Groups))
 	if status.Health == kestrelv1.StatusResponse_DEGRADED {
-		status.Warnings = append(status.Warnings, voterWarnings(status.Groups)...)
+		status.Warnings = append(status.Warnings, voterWarnings(status.Groups, voters)...)
 	}
 	degrade(status, roomWarnings(status.Groups)...)
 	degrade(status, pathWarnings(status)...)
 }
 
-func lacksVoter(g *kestrelv1.GroupStatus) bool {
-	return len(g.Absent) > 0 || len(g.Joining) > 0 && len(g.Voters)%2 == 0
+func lacksVoter(g *kestrelv1.GroupStatus, voters int) bool {
+	return len(g.Absent) > 0 || len(g.Joining) > 0 && len(g.Voters) < voters
 }
 
 // voterWarnings gives a cause even if every site answers, as just after a restart.
-func voterWarnings(groups []*kestrelv1.GroupStatus) []string {
+func voterWarnings(groups []*kestrelv1.GroupStatus, voters int) []string {
 	var short []string
 	for _, g := range groups {
-		if !g.Creating && lacksVoter(g) {
+		if !g.Creating && lacksVoter(g, voters) {
 			short = append(short, g.Name)
 		}
 	}

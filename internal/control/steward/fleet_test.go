@@ -47,6 +47,7 @@ type modelGroup struct {
 }
 
 func newFleet(t testing.TB, base *topology.Topology) *fleet {
+	base.Settings = base.Settings.For(5)
 	f := &fleet{
 		t: t, base: base, now: time.Unix(1e9, 0),
 		groups: map[group.ID]*modelGroup{}, repairers: map[group.ID]*repairer{}, downSince: map[string]time.Time{},

@@ -270,6 +270,6 @@ func (a Atlas) topology(base *topology.Topology, include func(*wire.RegionEntry,
 	fleet.Settings.SitesPerCell = int(a.Root().GetSettings().GetSitesPerCell())
 	fleet.Settings.VoterSpread = a.Root().GetSettings().GetVoterSpread()
 	fleet.Settings.TTL = time.Duration(a.Root().GetSettings().GetTtlMs()) * time.Millisecond
-	fleet.Settings = fleet.Settings.WithDefaults()
+	fleet.Settings = fleet.Settings.For(a.Voters())
 	return fleet
 }

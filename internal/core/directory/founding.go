@@ -21,7 +21,8 @@ const FoundedClosed = 1
 // Founding lays out a new cluster and returns its first maps, the root's first. Founders read them from
 // a file, so they agree although the topology file or the placement rules change later.
 func Founding(fleet *topology.Topology) []*wire.Map {
-	root := &wire.Map{Group: uint64(group.Root), Version: 1, Settings: SettingsEntry(fleet.Settings), ListsAllCells: true, Format: uint32(replica.CurrentFormat)}
+	settings := SettingsEntry(fleet.Settings.For(placement.FoundingVoters(fleet)))
+	root := &wire.Map{Group: uint64(group.Root), Version: 1, Settings: settings, ListsAllCells: true, Format: uint32(replica.CurrentFormat)}
 	all := []*wire.Map{root}
 	for _, g := range placement.Genesis(fleet) {
 		quorum := &wire.Quorum{Group: uint64(g.ID), Voters: g.Voters, Desired: g.Voters}

@@ -10,7 +10,7 @@ import (
 	"example.com/kestrel/internal/lab/load"
 )
 
-// majority is that of five voters.
+// majority is that of five voters. So many of six leave the rest none either.
 const majority = 3
 
 // sites is a set of sites, and so of their nodes and controllers, by their place in the topology.
@@ -101,7 +101,8 @@ func (l *layout) votersAmong(group placement.Group, set sites) int {
 // outvoted picks the sites of one side whose home cells have a majority on the other side.
 func (l *layout) outvoted(side, other sites) sites {
 	return slices.DeleteFunc(slices.Clone(side), func(site int32) bool {
-		return l.votersAmong(l.cellOf[l.fleet[site].Name], other) < majority
+		cell := l.cellOf[l.fleet[site].Name]
+		return l.votersAmong(cell, other) <= len(cell.Voters)/2
 	})
 }
 

@@ -53,8 +53,10 @@ type Options struct {
 	Warmup, Calm time.Duration
 	// FaultFor is the least that a fault lasts, or zero for the scenario's own time.
 	FaultFor time.Duration
-	// Repair keeps a dark region away until every group has five voters again.
+	// Repair keeps a dark region away until every group has all its voters again.
 	Repair bool
+	// SlowSurvivor, if set, names the voter of the first lost cell that is short of processor time during the failover.
+	SlowSurvivor Survivor
 	// Targets makes an overload drill fail if it misses one. Otherwise it only says so.
 	Targets bool
 	// Seed draws the faults of scenarios that have random ones.
@@ -75,7 +77,7 @@ type Options struct {
 // Defaults is a drill small enough for a laptop.
 func Defaults() Options {
 	return Options{
-		Shape:    Shape{Regions: 3, Sites: []int{3}, Settings: topology.Settings{}.WithDefaults()},
+		Shape:    Shape{Regions: 3, Sites: []int{3}},
 		Workload: load.Workload{Records: 3000, Writes: 300, ValueBytes: 1024},
 		Warmup:   time.Second,
 		Calm:     3 * time.Second,
@@ -94,9 +96,9 @@ func (o Options) Validate() error {
 	case o.SiteLimits.CPU != 0 && !(o.SiteLimits.CPU >= confine.LeastCPU && o.SiteLimits.CPU <= mostCores):
 		return fmt.Errorf("a node's share of the CPU is from %v to %v cores, not %v", confine.LeastCPU, mostCores, o.SiteLimits.CPU)
 	case o.Repair && o.Regions < 4:
-		return errors.New("five voters need three regions, so a repair needs four")
+		return errors.New("a group's voters need three regions, so a repair needs four")
 	}
-	return errors.Join(o.Shape.Validate(), o.Workload.Validate())
+	return errors.Join(o.SlowSurvivor.validate(), o.Shape.Validate(), o.Workload.Validate())
 }
 
 // Validate says what is wrong with the shape, if anything.
@@ -112,8 +114,8 @@ func (s Shape) Validate() error {
 		return errors.New("a round trip cannot be negative")
 	case s.Settings.SitesPerCell < 0:
 		return errors.New("a cell needs at least one site")
-	case s.Settings.Spread() == nil:
-		return fmt.Errorf("the voter spread %q is not five voters with at most two in a region, or 2-2-2", s.Settings.VoterSpread)
+	case s.Settings.CheckSpread() != nil:
+		return s.Settings.CheckSpread()
 	}
 	return nil
 }

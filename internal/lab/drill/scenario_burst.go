@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/launch"
 )
@@ -33,7 +34,7 @@ var burstScenarios = []Scenario{
 			d.supervise(restartPause)
 		})
 	}),
-	underHeavyLoad("burst-reboot", "in mid-burst the first heirs die, and a voter of two cells reboots; an operator does as the status says", func(d *Drill) {
+	withFiveVoters(underHeavyLoad("burst-reboot", "in mid-burst the first heirs die, and a voter of two cells reboots; an operator does as the status says", func(d *Drill) {
 		d.loseFirstHeirs(func() {
 			rebooted := time.Now()
 			d.rebootNodes(d.lastVoters())
@@ -42,8 +43,11 @@ var burstScenarios = []Scenario{
 				d.run.Faults[i].Stalled = time.Since(rebooted)
 			}
 		})
+	})),
+	underHeavyLoad("burst-reboot-of-six", "in mid-burst the first heirs die, and a new leader reboots: no operator is needed", func(d *Drill) {
+		d.loseFirstHeirs(func() { d.rebootNodes(d.lastVoters()[:1]) })
 	}),
-	underHeavyLoad("dark-then-reboot", "after 7 s a voter of two cells reboots, and then a controller freezes: no operator is needed", func(d *Drill) {
+	withFiveVoters(underHeavyLoad("dark-then-reboot", "after 7 s a voter of two cells reboots, and then a controller freezes: no operator is needed", func(d *Drill) {
 		pair, err := d.lastVotersApart()
 		if err != nil {
 			d.abort(err)
@@ -59,7 +63,17 @@ var burstScenarios = []Scenario{
 		fault.followWith(second, heirs, func() {})
 		restore()
 		fault.end()
-	}),
+	})),
+}
+
+// withFiveVoters is for a scenario that shows what only a cluster of five voters meets.
+func withFiveVoters(s Scenario) Scenario {
+	tune := s.Tune
+	s.Tune = func(o *Options) {
+		tune(o)
+		o.Settings.VoterSpread = topology.FiveVoters
+	}
+	return s
 }
 
 func underHeavyLoad(name, summary string, play func(*Drill)) Scenario {

@@ -38,9 +38,11 @@ var regionScenarios = []Scenario{
 		Summary: "A region goes silent, its controllers and leaders included, and later returns",
 		Demand:  someFailover,
 		Play: func(d *Drill) {
+			quicken := d.slowSurvivor()
 			fault := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0)})
 			restore := d.darken(0)
 			fault.awaitFailover()
+			quicken()
 			if d.Repair {
 				fault.awaitRepair(d.region(0))
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/lab/check"
 )
@@ -78,7 +79,7 @@ var siteScenarios = []Scenario{
 	{
 		Name:    "parents-stopped",
 		Summary: "The root and the region quorum lose their majorities as sites die: failover still works",
-		Tune:    func(o *Options) { o.Sites = []int{8} },
+		Tune:    func(o *Options) { o.Sites, o.Settings.VoterSpread = []int{8}, topology.FiveVoters },
 		Victims: parentMajorities,
 		Demand:  someFailover,
 		Play: func(d *Drill) {

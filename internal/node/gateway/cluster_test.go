@@ -86,7 +86,7 @@ func newClusterWith(t *testing.T, settings topology.Settings) *cluster {
 	c := &cluster{t: t, ctx: ctx, hub: transporttest.NewHub(), nodes: map[string]*testNode{}}
 	t.Cleanup(c.hub.Close)
 	fleet := topologytest.Fleet([]int{2, 2, 2}, func(int, int) time.Duration { return time.Millisecond })
-	fleet.Settings = settings.WithDefaults()
+	fleet.Settings = settings
 	listeners := map[string]net.Listener{}
 	for _, region := range fleet.Regions {
 		for i, site := range region.Sites {

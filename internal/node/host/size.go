@@ -22,7 +22,7 @@ func (r *runner) outgrown() bool {
 	return true
 }
 
-func (r *runner) small() bool { return r.core.Quorum() <= r.host.LeastVoters/2 }
+func (r *runner) small() bool { return r.core.Quorum() <= (r.host.LeastVoters-1)/2 }
 
 // confirmSize lifts the bar for good once the replica has led in spite of it, which takes a mark. Its group can no longer
 // grow, so no later image is outgrown. An example is a cluster of one site whose file lists two that never started.

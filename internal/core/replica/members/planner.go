@@ -14,7 +14,9 @@ type Planner struct {
 	Sound      func(replica uint64, site string) bool
 	Promotable func(learner uint64) bool
 	// Silent reports whether no voter has heard a site for long enough to do without it.
-	Silent     func(site string) bool
+	Silent func(site string) bool
+	// Hinders reports whether a site is heard, and yet too far behind to help with a commit.
+	Hinders    func(site string) bool
 	SameRegion func(a, b string) bool
 	// Durable reports whether a site keeps its proof through a reboot.
 	Durable func(site string) bool
@@ -68,6 +70,29 @@ func (p Planner) Moves() Swap {
 	}
 	for len(next.Voters) > len(m.Desired.Sites) {
 		next.remove(p.mostDispensable(next.Voters, ""))
+	}
+	return next
+}
+
+// BenchSixth takes the vote from one of six voters that is silent, or else from the only one that hinders. Any four of the six
+// hold three of the five, so no majority is lost, and a write still outlives any two sites. But the four that outlive a
+// region then commit at the pace of their quickest three.
+//
+// The site comes back as a learner, and votes again once it has caught up.
+func (p Planner) BenchSixth() Swap {
+	m := p.Set
+	next := Swap{Voters: slices.Clone(m.Voters)}
+	if len(m.Voters) != 6 {
+		return next
+	}
+	silent := slices.DeleteFunc(slices.Clone(m.VoterSites), func(site string) bool { return !p.Silent(site) })
+	behind := slices.DeleteFunc(slices.Clone(m.VoterSites), func(site string) bool { return !p.Hinders(site) })
+	switch {
+	case len(silent) > 0:
+		next.remove(m.Seat(silent[len(silent)-1]))
+	case len(behind) == 1:
+		// If more are, the load or the leader is to blame.
+		next.remove(m.Seat(behind[0]))
 	}
 	return next
 }

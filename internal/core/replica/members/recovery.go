@@ -39,6 +39,8 @@ func (m Set) Enough(of func(site string) Disk) (enough, all bool) {
 		switch n := len(half); {
 		case answered == n && 2*withState >= n:
 		case timely > n/2 && 2*current >= n:
+		case n == 6 && timely >= n-1 && withState >= n-1:
+			// An entry is on four of six. One is absent and at most two have gone back, so one that has it takes part.
 		case n >= 4 && founders >= n-1:
 		default:
 			return false, false

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/lab/launch"
 )
 
@@ -68,6 +69,9 @@ func MemoryDir(t testing.TB) string {
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	return dir
 }
+
+// FiveVoters customizes a topology that would get six.
+func FiveVoters(fleet *topology.Topology) { fleet.Settings.VoterSpread = topology.FiveVoters }
 
 // Start returns a cluster that is ready, and stops it when the test ends. It fills in the spec's
 // Binary, and its Dir if that is empty.
