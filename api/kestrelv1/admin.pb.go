@@ -181,7 +181,7 @@ func (x SiteStatus_Reach) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Reach.Descriptor instead.
 func (SiteStatus_Reach) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type SiteStatus_Duty int32
@@ -230,7 +230,7 @@ func (x SiteStatus_Duty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Duty.Descriptor instead.
 func (SiteStatus_Duty) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 1}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 1}
 }
 
 type SiteStatus_Path int32
@@ -283,7 +283,7 @@ func (x SiteStatus_Path) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Path.Descriptor instead.
 func (SiteStatus_Path) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 2}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 2}
 }
 
 type GroupStatus_Kind int32
@@ -335,7 +335,7 @@ func (x GroupStatus_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupStatus_Kind.Descriptor instead.
 func (GroupStatus_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type FinishUpgradeRequest struct {
@@ -810,7 +810,9 @@ type RegionStatus struct {
 	// How many of its cells are changing their voters, or wait for their turn to.
 	VotersToMove uint32 `protobuf:"varint,510,opt,name=voters_to_move,json=votersToMove,proto3" json:"voters_to_move,omitempty"`
 	// Its steward has measured the sites, and has no voter to move.
-	Placed        bool `protobuf:"varint,511,opt,name=placed,proto3" json:"placed,omitempty"`
+	Placed bool `protobuf:"varint,511,opt,name=placed,proto3" json:"placed,omitempty"`
+	// Unset if its controllers hold no records of a pool, or the sites have not been measured yet.
+	Forecast      *Forecast `protobuf:"bytes,512,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,86 @@ func (x *RegionStatus) GetPlaced() bool {
 	return false
 }
 
+func (x *RegionStatus) GetForecast() *Forecast {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
+// Forecast is what the loss of a region would ask of the others, going by what their machines now have to spare.
+type Forecast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// About how long it would take until the last record had been written by its heir.
+	FailoverMs uint32 `protobuf:"varint,1,opt,name=failover_ms,json=failoverMs,proto3" json:"failover_ms,omitempty"`
+	// The others could do that within 15 s, carry the region's load from then on, and replace its voters.
+	Bearable bool `protobuf:"varint,2,opt,name=bearable,proto3" json:"bearable,omitempty"`
+	// What sets that time, in words.
+	Limit string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// What is short, in words. It is empty if the loss is bearable.
+	Shortages     []string `protobuf:"bytes,4,rep,name=shortages,proto3" json:"shortages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Forecast) GetFailoverMs() uint32 {
+	if x != nil {
+		return x.FailoverMs
+	}
+	return 0
+}
+
+func (x *Forecast) GetBearable() bool {
+	if x != nil {
+		return x.Bearable
+	}
+	return false
+}
+
+func (x *Forecast) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *Forecast) GetShortages() []string {
+	if x != nil {
+		return x.Shortages
+	}
+	return nil
+}
+
 type SiteStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -952,7 +1034,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1046,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1059,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -1087,7 +1169,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1181,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1194,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1260,7 +1342,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1354,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1367,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Incident) GetSeenAt() string {
@@ -1321,7 +1403,7 @@ type FailoversRequest struct {
 
 func (x *FailoversRequest) Reset() {
 	*x = FailoversRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1415,7 @@ func (x *FailoversRequest) String() string {
 func (*FailoversRequest) ProtoMessage() {}
 
 func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1428,7 @@ func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
 func (*FailoversRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FailoversRequest) GetLimit() uint32 {
@@ -1375,7 +1457,7 @@ type FailoversResponse struct {
 
 func (x *FailoversResponse) Reset() {
 	*x = FailoversResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1469,7 @@ func (x *FailoversResponse) String() string {
 func (*FailoversResponse) ProtoMessage() {}
 
 func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1482,7 @@ func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
 func (*FailoversResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FailoversResponse) GetFailovers() []*Failover {
@@ -1445,7 +1527,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1539,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1552,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failover) GetAt() string {
@@ -1558,7 +1640,7 @@ type ControllersRequest struct {
 
 func (x *ControllersRequest) Reset() {
 	*x = ControllersRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1652,7 @@ func (x *ControllersRequest) String() string {
 func (*ControllersRequest) ProtoMessage() {}
 
 func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1665,7 @@ func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersRequest.ProtoReflect.Descriptor instead.
 func (*ControllersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ControllersResponse struct {
@@ -1599,7 +1681,7 @@ type ControllersResponse struct {
 
 func (x *ControllersResponse) Reset() {
 	*x = ControllersResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1693,7 @@ func (x *ControllersResponse) String() string {
 func (*ControllersResponse) ProtoMessage() {}
 
 func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1706,7 @@ func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersResponse.ProtoReflect.Descriptor instead.
 func (*ControllersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControllersResponse) GetControllers() []*ControllerStatus {
@@ -1665,7 +1747,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1759,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1772,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1764,7 +1846,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1858,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1871,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -1841,7 +1923,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1935,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1948,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Quota) GetPrefix() string {
@@ -1902,7 +1984,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1996,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2009,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -1960,7 +2042,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2054,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2067,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QuotaStatus) GetQuota() *Quota {
@@ -2044,7 +2126,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2138,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2151,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -2104,7 +2186,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2198,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2211,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -2160,7 +2242,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2254,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2267,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -2222,7 +2304,7 @@ type DrainRegionRequest struct {
 
 func (x *DrainRegionRequest) Reset() {
 	*x = DrainRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2316,7 @@ func (x *DrainRegionRequest) String() string {
 func (*DrainRegionRequest) ProtoMessage() {}
 
 func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2329,7 @@ func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRegionRequest.ProtoReflect.Descriptor instead.
 func (*DrainRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DrainRegionRequest) GetRegion() string {
@@ -2284,7 +2366,7 @@ type RetirePoolRequest struct {
 
 func (x *RetirePoolRequest) Reset() {
 	*x = RetirePoolRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2378,7 @@ func (x *RetirePoolRequest) String() string {
 func (*RetirePoolRequest) ProtoMessage() {}
 
 func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2391,7 @@ func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirePoolRequest.ProtoReflect.Descriptor instead.
 func (*RetirePoolRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetirePoolRequest) GetPool() string {
@@ -2348,7 +2430,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2442,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2455,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RebalanceRequest) GetPool() string {
@@ -2422,7 +2504,7 @@ type RebalanceProgress struct {
 
 func (x *RebalanceProgress) Reset() {
 	*x = RebalanceProgress{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2516,7 @@ func (x *RebalanceProgress) String() string {
 func (*RebalanceProgress) ProtoMessage() {}
 
 func (x *RebalanceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2529,7 @@ func (x *RebalanceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceProgress.ProtoReflect.Descriptor instead.
 func (*RebalanceProgress) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RebalanceProgress) GetDone() bool {
@@ -2514,7 +2596,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2608,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2621,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -2585,7 +2667,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2679,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2692,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -2654,7 +2736,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2748,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2761,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -2714,7 +2796,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2808,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2821,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -2767,7 +2849,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2861,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2874,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -2820,7 +2902,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2914,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2927,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -2877,7 +2959,7 @@ type RebalanceProgress_Share struct {
 
 func (x *RebalanceProgress_Share) Reset() {
 	*x = RebalanceProgress_Share{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2971,7 @@ func (x *RebalanceProgress_Share) String() string {
 func (*RebalanceProgress_Share) ProtoMessage() {}
 
 func (x *RebalanceProgress_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2984,7 @@ func (x *RebalanceProgress_Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceProgress_Share.ProtoReflect.Descriptor instead.
 func (*RebalanceProgress_Share) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *RebalanceProgress_Share) GetName() string {
@@ -2991,7 +3073,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x03\"?\n" +
 	"\vStopVerdict\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
-	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\xca\x03\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\xfd\x03\n" +
 	"\fRegionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\tR\x06quorum\x12\x1a\n" +
@@ -3005,12 +3087,19 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\fwithout_pool\x18\n" +
 	" \x01(\rR\vwithoutPool\x12%\n" +
 	"\x0evoters_to_move\x18\xfe\x03 \x01(\rR\fvotersToMove\x12\x17\n" +
-	"\x06placed\x18\xff\x03 \x01(\bR\x06placed\"=\n" +
+	"\x06placed\x18\xff\x03 \x01(\bR\x06placed\x121\n" +
+	"\bforecast\x18\x80\x04 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\"=\n" +
 	"\x05Heirs\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\v\n" +
 	"\aDELAYED\x10\x02\x12\v\n" +
-	"\aLACKING\x10\x03\"\xef\x03\n" +
+	"\aLACKING\x10\x03\"{\n" +
+	"\bForecast\x12\x1f\n" +
+	"\vfailover_ms\x18\x01 \x01(\rR\n" +
+	"failoverMs\x12\x1a\n" +
+	"\bbearable\x18\x02 \x01(\bR\bbearable\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x1c\n" +
+	"\tshortages\x18\x04 \x03(\tR\tshortages\"\xef\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -3229,7 +3318,7 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),      // 0: kestrel.v1.StatusResponse.Health
 	(RegionStatus_Heirs)(0),         // 1: kestrel.v1.RegionStatus.Heirs
@@ -3244,92 +3333,94 @@ var file_kestrel_v1_admin_proto_goTypes = []any{
 	(*StatusResponse)(nil),          // 10: kestrel.v1.StatusResponse
 	(*StopVerdict)(nil),             // 11: kestrel.v1.StopVerdict
 	(*RegionStatus)(nil),            // 12: kestrel.v1.RegionStatus
-	(*SiteStatus)(nil),              // 13: kestrel.v1.SiteStatus
-	(*GroupStatus)(nil),             // 14: kestrel.v1.GroupStatus
-	(*Incident)(nil),                // 15: kestrel.v1.Incident
-	(*FailoversRequest)(nil),        // 16: kestrel.v1.FailoversRequest
-	(*FailoversResponse)(nil),       // 17: kestrel.v1.FailoversResponse
-	(*Failover)(nil),                // 18: kestrel.v1.Failover
-	(*ControllersRequest)(nil),      // 19: kestrel.v1.ControllersRequest
-	(*ControllersResponse)(nil),     // 20: kestrel.v1.ControllersResponse
-	(*ControllerStatus)(nil),        // 21: kestrel.v1.ControllerStatus
-	(*PoolStatus)(nil),              // 22: kestrel.v1.PoolStatus
-	(*Quota)(nil),                   // 23: kestrel.v1.Quota
-	(*SetQuotaRequest)(nil),         // 24: kestrel.v1.SetQuotaRequest
-	(*QuotaStatus)(nil),             // 25: kestrel.v1.QuotaStatus
-	(*ApplyTopologyRequest)(nil),    // 26: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil),   // 27: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),        // 28: kestrel.v1.DrainSiteRequest
-	(*DrainRegionRequest)(nil),      // 29: kestrel.v1.DrainRegionRequest
-	(*RetirePoolRequest)(nil),       // 30: kestrel.v1.RetirePoolRequest
-	(*RebalanceRequest)(nil),        // 31: kestrel.v1.RebalanceRequest
-	(*RebalanceProgress)(nil),       // 32: kestrel.v1.RebalanceProgress
-	(*RetireSiteRequest)(nil),       // 33: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),     // 34: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),          // 35: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),       // 36: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),         // 37: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),        // 38: kestrel.v1.MoveHomeResponse
-	(*RebalanceProgress_Share)(nil), // 39: kestrel.v1.RebalanceProgress.Share
+	(*Forecast)(nil),                // 13: kestrel.v1.Forecast
+	(*SiteStatus)(nil),              // 14: kestrel.v1.SiteStatus
+	(*GroupStatus)(nil),             // 15: kestrel.v1.GroupStatus
+	(*Incident)(nil),                // 16: kestrel.v1.Incident
+	(*FailoversRequest)(nil),        // 17: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),       // 18: kestrel.v1.FailoversResponse
+	(*Failover)(nil),                // 19: kestrel.v1.Failover
+	(*ControllersRequest)(nil),      // 20: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),     // 21: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),        // 22: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),              // 23: kestrel.v1.PoolStatus
+	(*Quota)(nil),                   // 24: kestrel.v1.Quota
+	(*SetQuotaRequest)(nil),         // 25: kestrel.v1.SetQuotaRequest
+	(*QuotaStatus)(nil),             // 26: kestrel.v1.QuotaStatus
+	(*ApplyTopologyRequest)(nil),    // 27: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil),   // 28: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),        // 29: kestrel.v1.DrainSiteRequest
+	(*DrainRegionRequest)(nil),      // 30: kestrel.v1.DrainRegionRequest
+	(*RetirePoolRequest)(nil),       // 31: kestrel.v1.RetirePoolRequest
+	(*RebalanceRequest)(nil),        // 32: kestrel.v1.RebalanceRequest
+	(*RebalanceProgress)(nil),       // 33: kestrel.v1.RebalanceProgress
+	(*RetireSiteRequest)(nil),       // 34: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),     // 35: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),          // 36: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),       // 37: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),         // 38: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),        // 39: kestrel.v1.MoveHomeResponse
+	(*RebalanceProgress_Share)(nil), // 40: kestrel.v1.RebalanceProgress.Share
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
 	12, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
-	14, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
-	15, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
-	18, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
-	22, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
-	25, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
+	15, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
+	16, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
+	19, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
+	23, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
+	26, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
 	11, // 7: kestrel.v1.StatusResponse.stop:type_name -> kestrel.v1.StopVerdict
-	13, // 8: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
+	14, // 8: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
 	1,  // 9: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
-	2,  // 10: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
-	3,  // 11: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
-	4,  // 12: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
-	5,  // 13: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	18, // 14: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
-	21, // 15: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
-	22, // 16: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
-	23, // 17: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
-	23, // 18: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
-	39, // 19: kestrel.v1.RebalanceProgress.shares:type_name -> kestrel.v1.RebalanceProgress.Share
-	9,  // 20: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	16, // 21: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	19, // 22: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	26, // 23: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	28, // 24: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	29, // 25: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
-	30, // 26: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
-	31, // 27: kestrel.v1.Admin.Rebalance:input_type -> kestrel.v1.RebalanceRequest
-	33, // 28: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	34, // 29: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	35, // 30: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	36, // 31: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	37, // 32: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	7,  // 33: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
-	6,  // 34: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
-	24, // 35: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
-	10, // 36: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	17, // 37: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	20, // 38: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	27, // 39: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	8,  // 40: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	8,  // 41: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
-	8,  // 42: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
-	32, // 43: kestrel.v1.Admin.Rebalance:output_type -> kestrel.v1.RebalanceProgress
-	8,  // 44: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	8,  // 45: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	8,  // 46: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	8,  // 47: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	38, // 48: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	8,  // 49: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
-	8,  // 50: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
-	8,  // 51: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
-	36, // [36:52] is the sub-list for method output_type
-	20, // [20:36] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 10: kestrel.v1.RegionStatus.forecast:type_name -> kestrel.v1.Forecast
+	2,  // 11: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
+	3,  // 12: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
+	4,  // 13: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
+	5,  // 14: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
+	19, // 15: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	22, // 16: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	23, // 17: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	24, // 18: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
+	24, // 19: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
+	40, // 20: kestrel.v1.RebalanceProgress.shares:type_name -> kestrel.v1.RebalanceProgress.Share
+	9,  // 21: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	17, // 22: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	20, // 23: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	27, // 24: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	29, // 25: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	30, // 26: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
+	31, // 27: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
+	32, // 28: kestrel.v1.Admin.Rebalance:input_type -> kestrel.v1.RebalanceRequest
+	34, // 29: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	35, // 30: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	36, // 31: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	37, // 32: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	38, // 33: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	7,  // 34: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	6,  // 35: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
+	25, // 36: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
+	10, // 37: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	18, // 38: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	21, // 39: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	28, // 40: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	8,  // 41: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	8,  // 42: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
+	8,  // 43: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
+	33, // 44: kestrel.v1.Admin.Rebalance:output_type -> kestrel.v1.RebalanceProgress
+	8,  // 45: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	8,  // 46: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	8,  // 47: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	8,  // 48: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	39, // 49: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	8,  // 50: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	8,  // 51: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
+	8,  // 52: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
+	37, // [37:53] is the sub-list for method output_type
+	21, // [21:37] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_admin_proto_init() }
@@ -3337,15 +3428,15 @@ func file_kestrel_v1_admin_proto_init() {
 	if File_kestrel_v1_admin_proto != nil {
 		return
 	}
-	file_kestrel_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
-	file_kestrel_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -130,6 +130,7 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\n", region.Name, len(region.Sites),
 			overview.CountSites(region, kestrelv1.SiteStatus_UP), overview.CountSites(region, kestrelv1.SiteStatus_SILENT), region.Quorum, state, region.HeirsDetail)
 	}
+	writeForecasts(table, status.Regions)
 	writePools(table, status.Pools)
 	writeQuotas(table, status.Quotas)
 	writeGroups(table, status.Groups, only, all)
@@ -142,6 +143,20 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 					orDash(site.Version, site.Version != ""))
 				header = ""
 			}
+		}
+	}
+}
+
+func writeForecasts(table io.Writer, regions []*kestrelv1.RegionStatus) {
+	header := "\nLOSS OF\tFAILOVER\tBEARABLE\tWHY\n"
+	for _, region := range regions {
+		if forecast := region.Forecast; forecast != nil {
+			bearable := "yes"
+			if !forecast.Bearable {
+				bearable = "no"
+			}
+			fmt.Fprintf(table, "%s%s\t%s\t%s\t%s\n", header, region.Name, overview.About(forecast), bearable, overview.Why(forecast))
+			header = ""
 		}
 	}
 }

@@ -1800,6 +1800,8 @@ type Heartbeat struct {
 	DurableMark bool `protobuf:"varint,212,opt,name=durable_mark,json=durableMark,proto3" json:"durable_mark,omitempty"`
 	// One more than the KiB of log that the sender could take at once.
 	RoomKib uint32 `protobuf:"varint,230,opt,name=room_kib,json=roomKib,proto3" json:"room_kib,omitempty"`
+	// From a leader, to a site that has no seat yet: the memory that the state's keys take.
+	KeyBytes int64 `protobuf:"varint,510,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	// The index, own and hashing of the last comparison, unless that has found the sender to be like its group.
 	Compared *Compared `protobuf:"bytes,330,opt,name=compared,proto3" json:"compared,omitempty"`
 	// From a leader that is handing over to the receiver: where commands have lately come from.
@@ -2212,6 +2214,13 @@ func (x *Heartbeat) GetDurableMark() bool {
 func (x *Heartbeat) GetRoomKib() uint32 {
 	if x != nil {
 		return x.RoomKib
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetKeyBytes() int64 {
+	if x != nil {
+		return x.KeyBytes
 	}
 	return 0
 }
@@ -4303,7 +4312,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\x92\x0e\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xb0\x0e\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -4367,7 +4376,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\runsynced_term\x18\xd2\x01 \x01(\x04R\funsyncedTerm\x12&\n" +
 	"\x0eunsynced_index\x18\xd3\x01 \x01(\x04R\runsyncedIndex\x12\"\n" +
 	"\fdurable_mark\x18\xd4\x01 \x01(\bR\vdurableMark\x12\x1a\n" +
-	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKib\x123\n" +
+	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKib\x12\x1c\n" +
+	"\tkey_bytes\x18\xfe\x03 \x01(\x03R\bkeyBytes\x123\n" +
 	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcompared\x12:\n" +
 	"\awriters\x18\xbe\x01 \x03(\v2\x1f.kestrel.wire.Heartbeat.WritersR\awriters\x1a=\n" +
 	"\aWriters\x12\x16\n" +

@@ -23,9 +23,9 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 		}
 	}
 	status.Regions = describeRegions(s, status.Groups)
-	describePlacement(status, s)
 	judge(status, s.fleet, s.atlas.Voters())
 	describeRecords(status, cells, s.fleet)
+	describePlacement(status, s)
 	describeQuotas(status, s.atlas.Root().GetQuotas(), cells)
 	degrade(status, closedHomes(cells)...)
 	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)

@@ -22,7 +22,12 @@ func laggingWarnings(groups []surveyed) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf(format, list(slices.Compact(sites)), list(slices.Compact(names))))
 		}
 	}
-	warn("Disk is used up on %s, which cannot keep up with %s: add space, or drain the site.", (*wire.ReplicaStatus_Peer).GetExhausted)
+	warn("Disk is used up on %s, which cannot keep up with %s: add space, or drain the site.", func(peer *wire.ReplicaStatus_Peer) bool {
+		return peer.Exhausted && peer.Voter
+	})
+	warn("Disk or memory is too short on %s for a copy of %s, so another site will be tried.", func(peer *wire.ReplicaStatus_Peer) bool {
+		return peer.Exhausted && !peer.Voter
+	})
 	warn("Catching up, and not counted until then: %s, in %s.", func(peer *wire.ReplicaStatus_Peer) bool {
 		return peer.Voter && peer.Lagging && !peer.Exhausted
 	})

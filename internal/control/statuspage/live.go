@@ -78,6 +78,7 @@ func (v *view) regionCard(r *kestrelv1.RegionStatus) Node {
 			return I(Class(dot(s)+when(s.Duty != 0, " drained")), Title(s.Name))
 		})),
 		If(r.Held > 0, P(Class("heirs "+heirsMood[r.Heirs]), Text("If it died now: "+r.HeirsDetail+"."))),
+		If(r.Forecast != nil, P(Class("heirs"), Text("Its failover would take "+overview.About(r.Forecast)+": "+overview.Why(r.Forecast)+"."))),
 	)
 }
 

@@ -39,8 +39,7 @@ type machine struct {
 	work    []float64
 	squares float64
 	// link is the bytes a second that it could send beyond the calm's, or zero if that is unknown.
-	link  float64
-	sites []string
+	link float64
 }
 
 // pace is the cores that a burst would get, if the calm took so many more.
@@ -83,7 +82,7 @@ func findMachines(reports []*wire.Survey_Site) (bySite map[string]*machine, site
 		}
 		// The site's replicas are counted later. What was idle already allows for those that it has had.
 		m.calm, m.idle = m.calm+siteCores, m.idle+siteCores*max(float64(report.Shares)-1, 0)
-		m.sites, bySite[report.Name] = append(m.sites, report.Name), m
+		bySite[report.Name] = m
 	}
 	return bySite, siteCores
 }

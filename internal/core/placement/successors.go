@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// A region's cells are shared among at most so many successors. Each more would have heirs
-	// stand by with one more cell, and the burst is by then bounded by a cell's own voters.
-	maxSuccessors = 3
+	// A region's cells are shared among the regions that are near enough, of so many of its best. Its steward watches those.
+	maxSuccessors = 5
 	// A further successor may be this much farther from the first backup than the second backup is,
 	// because the failover pays for that round trip three times.
 	successorTolerance = 15 * time.Millisecond
@@ -50,10 +49,10 @@ func backupCycle(fleet *topology.Topology, rank []string) (cycle []backups) {
 func nearBackups(fleet *topology.Topology, rank []string) (near []*backup) {
 	var regions []topology.Region
 	largest := 0
-	for _, name := range rank[1:] {
+	for _, name := range rank[1:min(len(rank), 1+maxSuccessors)] {
 		region, _ := fleet.Region(name)
 		asNear := fleet.RoundTrip(rank[1], name) <= fleet.RoundTrip(rank[1], rank[2])+successorTolerance
-		if asNear && len(region.Sites) >= 2 && len(regions) < maxSuccessors {
+		if asNear && len(region.Sites) >= 2 {
 			regions = append(regions, region)
 			largest = max(largest, len(region.Sites))
 		}

@@ -34,6 +34,8 @@ type Use struct {
 type Allowance struct {
 	// Log, Preloaded and Events bound the same fields of Use.
 	Log, Preloaded, Events int
+	// KeysTaken is the memory for keys that the node's other replicas use, of KeysLimit. A limit of zero is none.
+	KeysTaken, KeysLimit int
 	// Loan is how much more log a burst may build up, in memory that nothing else is using.
 	Loan int
 	// Disk bounds the log beyond the checkpoint. Slack is a log so short that it needs none.
@@ -113,6 +115,9 @@ func (r *Replica) fit() {
 	}
 	f.live, use.Log = use.Saved, f.kept+r.unsavedLog()+use.Past
 	f.past, f.keys = use.Past, use.Index
+	if fetch := r.snapshots.fetch; fetch != nil {
+		use.Index = max(use.Index, fetch.keys)
+	}
 	// The first checkpoint after a burst must find as much room as any other.
 	use.Bursting, use.Borrowed = r.Bursting(), min(f.loan, max(r.unsavedLog()-f.Log/6, 0))
 	use.Log -= use.Borrowed
@@ -125,6 +130,14 @@ func (r *Replica) fit() {
 	if f.kept > r.keptLimit() {
 		r.compact(0)
 	}
+}
+
+// reserveKeys claims the memory for the keys of a copy that has just begun, and reports whether the node has it.
+// Parents plan for that, but two may choose one site at once. A cell that has filled its voters is a little over their limit.
+func (r *Replica) reserveKeys() bool {
+	r.fit()
+	f, keys := &r.footprint, r.snapshots.fetch.keys
+	return keys == 0 || f.KeysLimit == 0 || f.KeysTaken+keys <= f.KeysLimit+f.KeysLimit/10
 }
 
 func (r *Replica) keptLimit() int {

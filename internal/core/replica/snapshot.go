@@ -28,7 +28,7 @@ type snapshots struct {
 	fetch *fetch
 	// slowness is by how much the last chunk took longer than it should.
 	slowness time.Duration
-	// diskFullUntil is set when a copy has used up the disk.
+	// diskFullUntil is set when a copy has used up the disk, or would not fit in memory.
 	diskFullUntil time.Duration
 }
 
@@ -49,6 +49,8 @@ type fetch struct {
 	wantedAt, askedAt, heardAt time.Duration
 	// appended is the replica's when the copy began, and index that of the checkpoint once a chunk has come.
 	appended, index uint64
+	// keys is the memory that the state will take, if the site is new to the group.
+	keys int
 	// writing is set while a chunk is on its way to the disk, staged from the last chunk on, and
 	// installing once Raft has accepted the snapshot.
 	writing, staged, installing bool
@@ -186,6 +188,15 @@ func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 	r.snapshots.fetch = &fetch{
 		site: from, leader: announcement.GetFrom(), term: announcement.GetTerm(),
 		request: &wire.SnapshotRequest{Bytes: firstChunkBytes}, wantedAt: r.now, heardAt: r.now, appended: r.appended,
+	}
+	if leader := r.peer(from); leader != nil {
+		r.snapshots.fetch.keys = int(leader.Heartbeat.KeyBytes)
+	}
+	if !r.reserveKeys() {
+		r.Logger.Warn("no memory for the keys of a copy of the state")
+		r.snapshots.diskFullUntil = r.now + diskFullFor
+		r.abandonFetch()
+		return
 	}
 	// They must hear of it before they drop more of the log.
 	for _, p := range r.peers {

@@ -91,5 +91,6 @@ func (t *tenant) allow(use replica.Use) replica.Allowance {
 	if t.index.Use(use.Index); t.index.Overdrawn() || space.Shortage != wire.Shortage_ENOUGH {
 		allowed.Shortage = &wire.Shortage{Site: h.Site, Disk: space.Shortage, Memory: t.index.Overdrawn()}
 	}
+	allowed.KeysTaken, allowed.KeysLimit = int(t.index.Used())-use.Index, int(budget.Bytes(budget.Keys))
 	return allowed
 }
