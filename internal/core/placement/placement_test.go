@@ -323,3 +323,21 @@ func BenchmarkGenesis(b *testing.B) {
 		placement.Genesis(fleet)
 	}
 }
+
+func TestEveryRegionThatIsAsNearTakesPartInAFailover(t *testing.T) {
+	// The last three regions are 80 ms from the first three, and as far as those from all others.
+	five := topologytest.Reference(5, 1)
+	fleet := topologytest.Fleet([]int{200, 300, 350, 400, 450, 400, 450, 450}, func(a, b int) time.Duration {
+		return max(five.RoundTrip(five.Regions[a%5].Name, five.Regions[b%5].Name), 80*time.Millisecond)
+	})
+	successors := map[string]int{}
+	for _, g := range placement.Genesis(fleet) {
+		if leads, succeeds := placement.Succession(fleet, g.Voters); g.ID.IsCell() && leads == "r0" {
+			successors[succeeds]++
+			nearest := slices.MinFunc(regionsOf(fleet, g.Voters[2:]), func(a, b string) int { return int(fleet.RoundTrip("r0", a) - fleet.RoundTrip("r0", b)) })
+			require.Equal(t, 80*time.Millisecond, fleet.RoundTrip("r0", nearest), "a calm write would be slower")
+		}
+	}
+	require.ElementsMatch(t, []string{"r1", "r2", "r5", "r6", "r7"}, slices.Collect(maps.Keys(successors)))
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(successors))), 10, successors)
+}

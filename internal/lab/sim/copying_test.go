@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -136,4 +137,22 @@ func TestACopyKeepsManyChunksOnTheirWay(t *testing.T) {
 	}
 	require.Less(t, copyWith(0, 0), copyWith(1, 0)/5)
 	require.Less(t, copyWith(0, mildLoss), 8*time.Second, "a lost chunk is asked for again")
+}
+
+func TestANewcomerRefusesAStateWhoseKeysItCannotHold(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("A2", 0)
+		s.hoard(owner, 1500)
+		s.runFor(10 * time.Second)
+		s.operator.desire(0, []string{"A1", "B1", "C1", "D1", "E2"})
+		s.await(10*time.Second, "a replica at E2", func() bool { return s.byName["E2"].members[0] != nil })
+		s.confine("E2", func(room *replica.Allowance) { room.KeysLimit = 100 << 10 })
+		votes := func() bool { return s.byName["E2"].members[0].core.Seated() }
+		require.False(t, s.runUntil(30*time.Second, func() bool { return votes() || s.staged("E2") > 0 }))
+		peers := s.byName["A1"].members[0].core.Status().Peers
+		require.True(t, slices.ContainsFunc(peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == "E2" && p.Exhausted }), "its parent must hear of it: %v", peers)
+
+		s.confine("E2", func(room *replica.Allowance) { room.KeysLimit = 1 << 20 })
+		s.await(2*time.Minute, "E2 to vote", votes)
+	})
 }
