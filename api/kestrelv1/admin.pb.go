@@ -2842,7 +2842,11 @@ type MoveHomeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Home  string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
 	// A cell, or a region to have its cell with the fewest homes chosen.
-	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Freezes the home without sending its values ahead. A large one then moves sooner, and is not served for longer.
+	AtOnce bool `protobuf:"varint,3,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	// The caller repeats the request for as long as the response says `copying`. Without this, a long copy ends the call as unknown.
+	Repeats       bool `protobuf:"varint,4,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2891,11 +2895,27 @@ func (x *MoveHomeRequest) GetTo() string {
 	return ""
 }
 
+func (x *MoveHomeRequest) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
+}
+
+func (x *MoveHomeRequest) GetRepeats() bool {
+	if x != nil {
+		return x.Repeats
+	}
+	return false
+}
+
 type MoveHomeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cells. They are equal if the home was there already.
-	From          string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The home has not moved yet. Its values are on their way, and the move goes on by itself.
+	Copying       bool `protobuf:"varint,3,opt,name=copying,proto3" json:"copying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2942,6 +2962,13 @@ func (x *MoveHomeResponse) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *MoveHomeResponse) GetCopying() bool {
+	if x != nil {
+		return x.Copying
+	}
+	return false
 }
 
 type RebalanceProgress_Share struct {
@@ -3277,13 +3304,16 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x05space\x18\x03 \x01(\bR\x05space\"A\n" +
 	"\x11GrowRegionRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\"5\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\"h\n" +
 	"\x0fMoveHomeRequest\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\"6\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x17\n" +
+	"\aat_once\x18\x03 \x01(\bR\x06atOnce\x12\x18\n" +
+	"\arepeats\x18\x04 \x01(\bR\arepeats\"P\n" +
 	"\x10MoveHomeResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to2\xe7\b\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
+	"\acopying\x18\x03 \x01(\bR\acopying2\xe7\b\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12H\n" +
 	"\tFailovers\x12\x1c.kestrel.v1.FailoversRequest\x1a\x1d.kestrel.v1.FailoversResponse\x12N\n" +

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -264,20 +265,34 @@ func growCommand() *cobra.Command {
 }
 
 func moveHomeCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
+	request := &kestrelv1.MoveHomeRequest{Repeats: true}
+	command := changeCommand(&cobra.Command{
 		Use:   "move-home HOME CELL|REGION",
 		Short: "Move a home's records and leases to another cell",
 		Args:  cobra.ExactArgs(2),
-	}, func(ctx context.Context, c *connection, args []string) error {
-		ctx, cancel := context.WithTimeout(ctx, c.timeout)
-		defer cancel()
-		moved, err := kestrelv1.NewAdminClient(c.Conn()).MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: args[0], To: args[1]})
-		switch {
-		case err != nil:
-			return adminError(err)
-		case moved.From == moved.To:
-			return c.printMessage(moved, "home %s is already in %s", args[0], moved.To)
+	}, func(ctx context.Context, c change, args []string) error {
+		request.Home, request.To = args[0], args[1]
+		for from := ""; ; {
+			callCtx, cancel := context.WithTimeout(ctx, c.timeout)
+			moved, err := c.admin.MoveHome(callCtx, request)
+			cancel()
+			if err != nil && from != "" && status.Code(err) == codes.Unavailable {
+				return codedError{exitUnknown, fmt.Errorf("home %s may still be moving: %s", args[0], status.Convert(err).Message())}
+			} else if err != nil {
+				return adminError(err)
+			}
+			from = cmp.Or(from, moved.From)
+			moved.From, request.To = from, moved.To
+			switch {
+			case moved.From == moved.To:
+				return c.printMessage(moved, "home %s is already in %s", args[0], moved.To)
+			case !moved.Copying:
+				return c.printMessage(moved, "home %s moved from %s to %s", args[0], moved.From, moved.To)
+			case time.Now().After(c.until):
+				return codedError{exitUnknown, fmt.Errorf("the values of home %s are still on their way to %s, and the move goes on", args[0], moved.To)}
+			}
 		}
-		return c.printMessage(moved, "home %s moved from %s to %s", args[0], moved.From, moved.To)
 	})
+	command.Flags().BoolVar(&request.AtOnce, "at-once", false, "do not send the values ahead: a large home moves sooner, but is not served meanwhile")
+	return command
 }

@@ -148,6 +148,10 @@ const (
 	// Any cell, for a recovery whose floor is the epoch: never come to serve the home under a lower one.
 	// A cell that serves it goes on doing so, under that epoch at least.
 	MoveStep_BAR MoveStep_Step = 7
+	// New cell, before the freeze, from format 8: keep a page's values, so that INSTALL need not bring them. It needs no epoch.
+	MoveStep_STAGE MoveStep_Step = 8
+	// New cell: drop the values of the page's stage.
+	MoveStep_UNSTAGE MoveStep_Step = 9
 )
 
 // Enum value maps for MoveStep_Step.
@@ -161,6 +165,8 @@ var (
 		5: "THAW",
 		6: "RESTORE",
 		7: "BAR",
+		8: "STAGE",
+		9: "UNSTAGE",
 	}
 	MoveStep_Step_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -171,6 +177,8 @@ var (
 		"THAW":        5,
 		"RESTORE":     6,
 		"BAR":         7,
+		"STAGE":       8,
+		"UNSTAGE":     9,
 	}
 )
 
@@ -3828,9 +3836,13 @@ func (x *StatsQuery) GetQuotas() bool {
 }
 
 type ExportQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	After string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The stamps of the records whose values are to be left out.
+	Staged []uint64 `protobuf:"fixed64,520,rep,packed,name=staged,proto3" json:"staged,omitempty"`
+	// About how large the page may be, if less than usual.
+	PageBytes     uint32 `protobuf:"varint,521,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3877,6 +3889,20 @@ func (x *ExportQuery) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *ExportQuery) GetStaged() []uint64 {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+func (x *ExportQuery) GetPageBytes() uint32 {
+	if x != nil {
+		return x.PageBytes
+	}
+	return 0
 }
 
 type Answer struct {
@@ -4743,7 +4769,9 @@ type HomeState struct {
 	// The home has been watched or fed from, so its replicas save its events.
 	Followed bool `protobuf:"varint,140,opt,name=followed,proto3" json:"followed,omitempty"`
 	// Where it has been since then, oldest first.
-	Stays         []*Stay `protobuf:"bytes,141,rep,name=stays,proto3" json:"stays,omitempty"`
+	Stays []*Stay `protobuf:"bytes,141,rep,name=stays,proto3" json:"stays,omitempty"`
+	// Unless it is zero, the records that have not been installed are only values that were staged under this number.
+	Stage         uint64 `protobuf:"fixed64,520,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4883,6 +4911,13 @@ func (x *HomeState) GetStays() []*Stay {
 	return nil
 }
 
+func (x *HomeState) GetStage() uint64 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
 // ExportPage is part of a home. The pages are consistent with each other if the home is frozen.
 type ExportPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4907,7 +4942,9 @@ type ExportPage struct {
 	// On the last page.
 	Hosts *hostwire.HostList `protobuf:"bytes,70,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// On the last page: as in HomeState. A home that is followed has at least one.
-	Stays         []*Stay `protobuf:"bytes,140,rep,name=stays,proto3" json:"stays,omitempty"`
+	Stays []*Stay `protobuf:"bytes,140,rep,name=stays,proto3" json:"stays,omitempty"`
+	// The stage that has the values of the staged records, or for STAGE is to have these.
+	Stage         uint64 `protobuf:"fixed64,520,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5031,6 +5068,13 @@ func (x *ExportPage) GetStays() []*Stay {
 		return x.Stays
 	}
 	return nil
+}
+
+func (x *ExportPage) GetStage() uint64 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
 }
 
 // MovedSession is what a home's claims do not say of a session.
@@ -5674,9 +5718,11 @@ type SavedRecord struct {
 	// From format 8, in place of `before`, `former_pool` and `unheard`.
 	Pending *Pending `protobuf:"bytes,37,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The last change of labels, unless an event has told of it since.
-	Relabelling   *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
-	Loan          *Loan        `protobuf:"bytes,400,opt,name=loan,proto3" json:"loan,omitempty"`
-	Expiry        *Expiry      `protobuf:"bytes,401,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Relabelling *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
+	Loan        *Loan        `protobuf:"bytes,400,opt,name=loan,proto3" json:"loan,omitempty"`
+	Expiry      *Expiry      `protobuf:"bytes,401,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// Only in exports: the value is left out, since the new cell has it.
+	Staged        bool `protobuf:"varint,520,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5996,6 +6042,13 @@ func (x *SavedRecord) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *SavedRecord) GetStaged() bool {
+	if x != nil {
+		return x.Staged
+	}
+	return false
 }
 
 // Pending is what a record keeps of the grants that have not been accepted.
@@ -7715,7 +7768,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
 	"\vRaiseFences\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xe1\x02\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xfa\x02\n" +
 	"\bMoveStep\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.kestrel.wire.MoveStep.StepR\x04step\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x14\n" +
@@ -7724,7 +7777,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\rtarget_voters\x18\x05 \x03(\tR\ftargetVoters\x12,\n" +
 	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\x12\x1f\n" +
 	"\vother_homes\x18\b \x03(\tR\n" +
-	"otherHomes\"h\n" +
+	"otherHomes\"\x80\x01\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -7736,7 +7789,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06FINISH\x10\x04\x12\b\n" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\x12\a\n" +
-	"\x03BAR\x10\aJ\x04\b\a\x10\b\"9\n" +
+	"\x03BAR\x10\a\x12\t\n" +
+	"\x05STAGE\x10\b\x12\v\n" +
+	"\aUNSTAGE\x10\tJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xcc\a\n" +
 	"\x06Result\x12&\n" +
@@ -7885,10 +7940,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\rholdings_from\x18\xca\x02 \x01(\tR\fholdingsFrom\x12\x16\n" +
 	"\x06drains\x18\x06 \x01(\bR\x06drains\x12)\n" +
 	"\x05count\x18\a \x03(\v2\x13.kestrel.wire.DrainR\x05count\x12\x17\n" +
-	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"7\n" +
+	"\x06quotas\x18\x8c\x01 \x01(\bR\x06quotas\"p\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xfb\a\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
+	"\x06staged\x18\x88\x04 \x03(\x06R\x06staged\x12\x1e\n" +
+	"\n" +
+	"page_bytes\x18\x89\x04 \x01(\rR\tpageBytes\"\xfb\a\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -8022,7 +8080,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\x04R\x04room\x12\x14\n" +
-	"\x05heirs\x18\x04 \x01(\rR\x05heirs\"\x85\x04\n" +
+	"\x05heirs\x18\x04 \x01(\rR\x05heirs\"\x9c\x04\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -8039,7 +8097,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05bytes\x18\f \x01(\x04R\x05bytes\x12\x10\n" +
 	"\x03bar\x18\x1e \x01(\x04R\x03bar\x12\x1b\n" +
 	"\bfollowed\x18\x8c\x01 \x01(\bR\bfollowed\x12)\n" +
-	"\x05stays\x18\x8d\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\"H\n" +
+	"\x05stays\x18\x8d\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\x12\x15\n" +
+	"\x05stage\x18\x88\x04 \x01(\x06R\x05stage\"H\n" +
 	"\x05Phase\x12\v\n" +
 	"\aSERVING\x10\x00\x12\n" +
 	"\n" +
@@ -8047,7 +8106,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\xe0\x03\n" +
+	"\aREFUSED\x10\x04\"\xf7\x03\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
@@ -8062,7 +8121,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bsessions\x18\x15 \x03(\v2\x1a.kestrel.wire.MovedSessionR\bsessions\x122\n" +
 	"\x06silent\x18\x16 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x06silent\x12,\n" +
 	"\x05hosts\x18F \x01(\v2\x16.kestrel.wire.HostListR\x05hosts\x12)\n" +
-	"\x05stays\x18\x8c\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\"\xd0\x01\n" +
+	"\x05stays\x18\x8c\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\x12\x15\n" +
+	"\x05stage\x18\x88\x04 \x01(\x06R\x05stage\"\xd0\x01\n" +
 	"\fMovedSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -8131,7 +8191,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\xc0\n" +
+	" \x01(\bR\vsharesLease\"\xd9\n" +
 	"\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -8183,7 +8243,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\apending\x18% \x01(\v2\x15.kestrel.wire.PendingR\apending\x12<\n" +
 	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabelling\x12'\n" +
 	"\x04loan\x18\x90\x03 \x01(\v2\x12.kestrel.wire.LoanR\x04loan\x12-\n" +
-	"\x06expiry\x18\x91\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiryB\x0e\n" +
+	"\x06expiry\x18\x91\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\x12\x17\n" +
+	"\x06staged\x18\x88\x04 \x01(\bR\x06stagedB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
 	"\f_former_pool\"q\n" +
 	"\aPending\x121\n" +

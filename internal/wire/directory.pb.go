@@ -1544,6 +1544,7 @@ type DirectoryMessage struct {
 	// The receiver will soon send a moving home to these sites: in a request, and in its log.
 	WarmRequests []string `protobuf:"bytes,8,rep,name=warm_requests,json=warmRequests,proto3" json:"warm_requests,omitempty"`
 	WarmLogs     []string `protobuf:"bytes,9,rep,name=warm_logs,json=warmLogs,proto3" json:"warm_logs,omitempty"`
+	Staging      *Staging `protobuf:"bytes,520,opt,name=staging,proto3" json:"staging,omitempty"`
 	// Numbers a swap over TCP, whose answer has versions and every newer map.
 	Swap uint64 `protobuf:"fixed64,10,opt,name=swap,proto3" json:"swap,omitempty"`
 	// The swap is answered only once the receiver's maps are on its disk.
@@ -1662,6 +1663,13 @@ func (x *DirectoryMessage) GetWarmRequests() []string {
 func (x *DirectoryMessage) GetWarmLogs() []string {
 	if x != nil {
 		return x.WarmLogs
+	}
+	return nil
+}
+
+func (x *DirectoryMessage) GetStaging() *Staging {
+	if x != nil {
+		return x.Staging
 	}
 	return nil
 }
@@ -1841,6 +1849,93 @@ func (x *Probe) GetSurvey() bool {
 	return false
 }
 
+// Staging orders a cell's leader to send a home's values ahead and then to freeze it. It is repeated until the home
+// is frozen, and answered only with its ID and a failure.
+type Staging struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cell  uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Home  string                 `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
+	// That of the move.
+	Epoch         uint64  `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Target        *Quorum `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	Failure       string  `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staging) Reset() {
+	*x = Staging{}
+	mi := &file_wire_directory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staging) ProtoMessage() {}
+
+func (x *Staging) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staging.ProtoReflect.Descriptor instead.
+func (*Staging) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Staging) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Staging) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Staging) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *Staging) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Staging) GetTarget() *Quorum {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Staging) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // FounderDisk is a disk that was formatted to found the cluster.
 type FounderDisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1852,7 +1947,7 @@ type FounderDisk struct {
 
 func (x *FounderDisk) Reset() {
 	*x = FounderDisk{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1959,7 @@ func (x *FounderDisk) String() string {
 func (*FounderDisk) ProtoMessage() {}
 
 func (x *FounderDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1972,7 @@ func (x *FounderDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FounderDisk.ProtoReflect.Descriptor instead.
 func (*FounderDisk) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+	return file_wire_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FounderDisk) GetSite() string {
@@ -1926,7 +2021,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2033,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2046,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{16}
+	return file_wire_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Echo) GetId() uint64 {
@@ -2085,7 +2180,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2192,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2205,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{17}
+	return file_wire_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Meters) GetMachine() uint64 {
@@ -2200,7 +2295,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_wire_directory_proto_msgTypes[18]
+	mi := &file_wire_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2307,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[18]
+	mi := &file_wire_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2320,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{18}
+	return file_wire_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Survey) GetSites() []*Survey_Site {
@@ -2273,7 +2368,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[19]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2380,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[19]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2421,7 @@ type MapPatch_List struct {
 
 func (x *MapPatch_List) Reset() {
 	*x = MapPatch_List{}
-	mi := &file_wire_directory_proto_msgTypes[20]
+	mi := &file_wire_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2433,7 @@ func (x *MapPatch_List) String() string {
 func (*MapPatch_List) ProtoMessage() {}
 
 func (x *MapPatch_List) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[20]
+	mi := &file_wire_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2479,7 @@ type Echo_Room struct {
 
 func (x *Echo_Room) Reset() {
 	*x = Echo_Room{}
-	mi := &file_wire_directory_proto_msgTypes[23]
+	mi := &file_wire_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2491,7 @@ func (x *Echo_Room) String() string {
 func (*Echo_Room) ProtoMessage() {}
 
 func (x *Echo_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[23]
+	mi := &file_wire_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2504,7 @@ func (x *Echo_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo_Room.ProtoReflect.Descriptor instead.
 func (*Echo_Room) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{16, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Echo_Room) GetFree() int64 {
@@ -2471,7 +2566,7 @@ type Survey_Site struct {
 
 func (x *Survey_Site) Reset() {
 	*x = Survey_Site{}
-	mi := &file_wire_directory_proto_msgTypes[24]
+	mi := &file_wire_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2578,7 @@ func (x *Survey_Site) String() string {
 func (*Survey_Site) ProtoMessage() {}
 
 func (x *Survey_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[24]
+	mi := &file_wire_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2591,7 @@ func (x *Survey_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey_Site.ProtoReflect.Descriptor instead.
 func (*Survey_Site) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{18, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Survey_Site) GetName() string {
@@ -2598,7 +2693,7 @@ type Survey_Cell struct {
 
 func (x *Survey_Cell) Reset() {
 	*x = Survey_Cell{}
-	mi := &file_wire_directory_proto_msgTypes[25]
+	mi := &file_wire_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2705,7 @@ func (x *Survey_Cell) String() string {
 func (*Survey_Cell) ProtoMessage() {}
 
 func (x *Survey_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[25]
+	mi := &file_wire_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2718,7 @@ func (x *Survey_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey_Cell.ProtoReflect.Descriptor instead.
 func (*Survey_Cell) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{18, 1}
+	return file_wire_directory_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Survey_Cell) GetGroup() uint64 {
@@ -2813,7 +2908,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\bchecksum\x18\a \x01(\x06R\bchecksum\x1a6\n" +
 	"\x04List\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\rR\x06places\"\x86\x06\n" +
+	"\x06places\x18\x02 \x03(\rR\x06places\"\xb8\x06\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +
@@ -2825,7 +2920,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04echo\x18\x06 \x01(\v2\x12.kestrel.wire.EchoR\x04echo\x12\x16\n" +
 	"\x06moving\x18\a \x01(\x04R\x06moving\x12#\n" +
 	"\rwarm_requests\x18\b \x03(\tR\fwarmRequests\x12\x1b\n" +
-	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x12\x12\n" +
+	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x120\n" +
+	"\astaging\x18\x88\x04 \x01(\v2\x15.kestrel.wire.StagingR\astaging\x12\x12\n" +
 	"\x04swap\x18\n" +
 	" \x01(\x06R\x04swap\x12\x12\n" +
 	"\x04save\x18\v \x01(\bR\x04save\x12\x18\n" +
@@ -2852,7 +2948,14 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"formats_of\x18x \x03(\tR\tformatsOf\x12\x17\n" +
 	"\x06meters\x18\xfe\x03 \x01(\bR\x06meters\x12\x17\n" +
-	"\x06survey\x18\xff\x03 \x01(\bR\x06survey\"1\n" +
+	"\x06survey\x18\xff\x03 \x01(\bR\x06survey\"\x9f\x01\n" +
+	"\aStaging\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x12\n" +
+	"\x04home\x18\x03 \x01(\tR\x04home\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12,\n" +
+	"\x06target\x18\x05 \x01(\v2\x14.kestrel.wire.QuorumR\x06target\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"1\n" +
 	"\vFounderDisk\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\xfd\x04\n" +
@@ -2931,7 +3034,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -2951,19 +3054,20 @@ var file_wire_directory_proto_goTypes = []any{
 	(*MapPatch)(nil),              // 15: kestrel.wire.MapPatch
 	(*DirectoryMessage)(nil),      // 16: kestrel.wire.DirectoryMessage
 	(*Probe)(nil),                 // 17: kestrel.wire.Probe
-	(*FounderDisk)(nil),           // 18: kestrel.wire.FounderDisk
-	(*Echo)(nil),                  // 19: kestrel.wire.Echo
-	(*Meters)(nil),                // 20: kestrel.wire.Meters
-	(*Survey)(nil),                // 21: kestrel.wire.Survey
-	(*RegionEntry_RoundTrip)(nil), // 22: kestrel.wire.RegionEntry.RoundTrip
-	(*MapPatch_List)(nil),         // 23: kestrel.wire.MapPatch.List
-	nil,                           // 24: kestrel.wire.DirectoryMessage.VersionsEntry
-	nil,                           // 25: kestrel.wire.DirectoryMessage.BasesEntry
-	(*Echo_Room)(nil),             // 26: kestrel.wire.Echo.Room
-	(*Survey_Site)(nil),           // 27: kestrel.wire.Survey.Site
-	(*Survey_Cell)(nil),           // 28: kestrel.wire.Survey.Cell
-	(*Quotas)(nil),                // 29: kestrel.wire.Quotas
-	(*ReplicaStatus)(nil),         // 30: kestrel.wire.ReplicaStatus
+	(*Staging)(nil),               // 18: kestrel.wire.Staging
+	(*FounderDisk)(nil),           // 19: kestrel.wire.FounderDisk
+	(*Echo)(nil),                  // 20: kestrel.wire.Echo
+	(*Meters)(nil),                // 21: kestrel.wire.Meters
+	(*Survey)(nil),                // 22: kestrel.wire.Survey
+	(*RegionEntry_RoundTrip)(nil), // 23: kestrel.wire.RegionEntry.RoundTrip
+	(*MapPatch_List)(nil),         // 24: kestrel.wire.MapPatch.List
+	nil,                           // 25: kestrel.wire.DirectoryMessage.VersionsEntry
+	nil,                           // 26: kestrel.wire.DirectoryMessage.BasesEntry
+	(*Echo_Room)(nil),             // 27: kestrel.wire.Echo.Room
+	(*Survey_Site)(nil),           // 28: kestrel.wire.Survey.Site
+	(*Survey_Cell)(nil),           // 29: kestrel.wire.Survey.Cell
+	(*Quotas)(nil),                // 30: kestrel.wire.Quotas
+	(*ReplicaStatus)(nil),         // 31: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -2973,13 +3077,13 @@ var file_wire_directory_proto_depIdxs = []int32{
 	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	29, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
+	30, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
 	4,  // 8: kestrel.wire.Map.charters:type_name -> kestrel.wire.Charter
 	6,  // 9: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
 	8,  // 10: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
 	3,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
 	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	22, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	23, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
 	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
 	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
 	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
@@ -2989,35 +3093,37 @@ var file_wire_directory_proto_depIdxs = []int32{
 	3,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
 	6,  // 21: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 22: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	29, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
+	30, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
 	4,  // 24: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
 	2,  // 25: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
 	3,  // 26: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
-	23, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
-	23, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
-	23, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
-	23, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
-	24, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	24, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
+	24, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
+	24, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
+	24, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
+	25, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
 	3,  // 32: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	25, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
+	26, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
 	15, // 34: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
 	17, // 35: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	19, // 36: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	18, // 37: kestrel.wire.Probe.offered:type_name -> kestrel.wire.FounderDisk
-	7,  // 38: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	30, // 39: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	18, // 40: kestrel.wire.Echo.offered:type_name -> kestrel.wire.FounderDisk
-	26, // 41: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	20, // 42: kestrel.wire.Echo.meters:type_name -> kestrel.wire.Meters
-	21, // 43: kestrel.wire.Echo.survey:type_name -> kestrel.wire.Survey
-	27, // 44: kestrel.wire.Survey.sites:type_name -> kestrel.wire.Survey.Site
-	28, // 45: kestrel.wire.Survey.cells:type_name -> kestrel.wire.Survey.Cell
-	26, // 46: kestrel.wire.Survey.Site.room:type_name -> kestrel.wire.Echo.Room
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	20, // 36: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	18, // 37: kestrel.wire.DirectoryMessage.staging:type_name -> kestrel.wire.Staging
+	19, // 38: kestrel.wire.Probe.offered:type_name -> kestrel.wire.FounderDisk
+	7,  // 39: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	7,  // 40: kestrel.wire.Staging.target:type_name -> kestrel.wire.Quorum
+	31, // 41: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	19, // 42: kestrel.wire.Echo.offered:type_name -> kestrel.wire.FounderDisk
+	27, // 43: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	21, // 44: kestrel.wire.Echo.meters:type_name -> kestrel.wire.Meters
+	22, // 45: kestrel.wire.Echo.survey:type_name -> kestrel.wire.Survey
+	28, // 46: kestrel.wire.Survey.sites:type_name -> kestrel.wire.Survey.Site
+	29, // 47: kestrel.wire.Survey.cells:type_name -> kestrel.wire.Survey.Cell
+	27, // 48: kestrel.wire.Survey.Site.room:type_name -> kestrel.wire.Echo.Room
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -3033,7 +3139,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -136,7 +136,7 @@ func TestAMoveEndsAlthoughItsDriverAndItsCallerDie(t *testing.T) {
 	driver := o.Site(groupNamed(o.Status(), "cell-1-1").Leader)
 	var moving sync.WaitGroup
 	moving.Go(func() {
-		(&operator{launchtest.Operator{Cluster: o.Cluster, T: t, At: driver}}).Run("admin", "move-home", "r0-s0", "r1")
+		(&operator{launchtest.Operator{Cluster: o.Cluster, T: t, At: driver}}).Run("admin", "move-home", "--at-once", "r0-s0", "r1")
 	})
 	admin := kestrelv1.NewAdminClient(c.Conn())
 	for frozen := false; !frozen; {

@@ -2,11 +2,14 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/overview"
+	"example.com/kestrel/internal/control/steward"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/route"
@@ -125,8 +128,17 @@ func (s *Server) MoveHome(ctx context.Context, request *kestrelv1.MoveHomeReques
 				homes[home.Group]++
 			}
 			to = slices.MinFunc(cells, func(a, b directory.Placed) int { return homes[a.Group] - homes[b.Group] }).ID
-			err = s.Steward.Move(ctx, request.Home, from, to)
+			options := steward.MoveOptions{AtOnce: request.AtOnce}
+			if deadline, bounded := ctx.Deadline(); bounded && request.Repeats {
+				// The other half is left for the freeze.
+				options.Patience = time.Until(deadline) / 2
+			}
+			err = s.Steward.Move(ctx, request.Home, from, to, options)
 		}
-		return &kestrelv1.MoveHomeResponse{From: from.String(), To: to.String()}, err
+		moved := &kestrelv1.MoveHomeResponse{From: from.String(), To: to.String(), Copying: request.Repeats && errors.Is(err, steward.ErrCopying)}
+		if moved.Copying {
+			return moved, nil
+		}
+		return moved, err
 	})
 }

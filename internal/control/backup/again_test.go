@@ -233,7 +233,7 @@ func TestAHomeThatWasMovingToARetiredCellIsServedAgain(t *testing.T) {
 		o.put(o.session(client.Controller{Name: "large"}), "r0-s0/"+strconv.Itoa(i), make([]byte, limits.ValueBytes))
 	}
 	want := o.contents("r0-s0/")
-	move := o.Command("admin", "move-home", "r0-s0", target.String(), "--timeout", "1m")
+	move := o.Command("admin", "move-home", "--at-once", "r0-s0", target.String(), "--timeout", "1m")
 	before := o.applied(target.String(), "r0-s0")
 	require.NoError(t, move.Start())
 	for deadline := time.Now().Add(launchtest.Patience); o.applied(target.String(), "r0-s0") < before+2; {

@@ -223,7 +223,7 @@ func recoverInMove(t *testing.T, lost group.ID) (unfinished bool) {
 	}
 	want := o.contents("")
 	o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
-	move := o.Command("admin", "move-home", "r0-s0", "cell-2-1", "--timeout", "1m")
+	move := o.Command("admin", "move-home", "--at-once", "r0-s0", "cell-2-1", "--timeout", "1m")
 	before, deadline := o.applied("cell-2-1", "r0-s0"), time.Now().Add(launchtest.Patience)
 	require.NoError(t, move.Start())
 	// Each page is one entry of the target's log, and there are a dozen.

@@ -31,11 +31,13 @@ type copier struct {
 	installed  string
 	progressAt time.Time
 	served     bool
+	// ahead is nil unless the target has been sent values.
+	ahead *stage
 }
 
 // copyHome returns nil once the target serves the home under the move's epoch.
-func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState) error {
-	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now()}
+func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState, ahead *stage) error {
+	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now(), ahead: ahead}
 	for !c.served {
 		// A target that is busy with earlier pages refuses later ones for a while.
 		if err := c.sendPages(ctx); err != nil {
@@ -105,6 +107,10 @@ func (c *copier) note(page *sentPage) error {
 	switch state := page.result.GetHome(); {
 	case page.err != nil:
 		return page.err
+	case page.result.Code == wire.Code_NOT_FOUND && c.ahead != nil:
+		// The stage is lost, so the pages must bring all values.
+		c.ahead = nil
+		return resultError(page.result)
 	case state == nil:
 		return fmt.Errorf("the target answered %v %s", page.result.Code, page.result.Detail)
 	case state.Epoch == c.home.Epoch && state.Phase == wire.HomeState_SERVING:
@@ -133,22 +139,42 @@ func (c *copier) send(page *wire.ExportPage) *sentPage {
 }
 
 func (c *copier) export(ctx context.Context, after string) (*wire.ExportPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
+	answer, err := c.exportPage(ctx, c.cell, &wire.ExportQuery{Home: c.home.Name, After: after, Staged: c.ahead.stampsAfter(after)})
+	if err != nil {
+		return nil, err
+	}
 	// A stale read is exact if it shows the home frozen under this epoch.
-	export := &wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: c.home.Name, After: after}}}
-	request := route.CellQuery{Query: export, Stale: true}.Request(c.cell)
-	request.Site = c.Site
-	response, err := c.Caller.Call(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := response.Answer()
-	if err != nil {
-		return nil, err
-	}
 	if answer.Page == nil || answer.Home.GetPhase() != wire.HomeState_FROZEN || answer.Home.Epoch != c.home.Epoch {
 		return nil, fmt.Errorf("the home is no longer frozen under epoch %d", c.home.Epoch)
 	}
+	if c.ahead != nil {
+		answer.Page.Stage = c.ahead.number
+		nameOwnersOnce(answer.Page)
+	}
 	return answer.Page, nil
+}
+
+// nameOwnersOnce shortens a page. The target takes a session's controller from its first claim in each.
+func nameOwnersOnce(page *wire.ExportPage) {
+	named := map[uint64]bool{}
+	for _, saved := range page.Records {
+		if owner := saved.Owner; owner != nil && named[owner.Session] {
+			owner.Controller, owner.Identity = nil, ""
+		} else if owner != nil {
+			named[owner.Session] = true
+		}
+	}
+}
+
+// exportPage reads from the node's own replica.
+func (s *Steward) exportPage(ctx context.Context, cell group.ID, query *wire.ExportQuery) (*wire.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	request := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Export{Export: query}}, Stale: true}.Request(cell)
+	request.Site = s.Site
+	response, err := s.Caller.Call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Answer()
 }

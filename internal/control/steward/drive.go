@@ -23,11 +23,17 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 	defer moves.Wait()
 	var driving sync.Map
 	var alertUntil time.Time
+	stager := s.startStager(ctx, cell)
+	defer stager.stop()
+	var abandoned abandonedStages
 	for {
 		// If the local replica cannot answer, it will not lead for long.
 		stats, _ := s.Caller.Stats(ctx, cell, s.Site)
 		if stats != nil {
 			s.findings.Store(cell, stats)
+		}
+		for _, home := range abandoned.find(time.Now(), stats) {
+			moves.Go(func() { s.unstage(ctx, cell, home.Name, home.Stage) })
 		}
 		for _, home := range stats.GetHomes() {
 			if home.Phase != wire.HomeState_FROZEN && !leftovers(home) {
@@ -38,7 +44,7 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 			if _, busy := driving.LoadOrStore(move, true); !busy {
 				moves.Go(func() {
 					defer driving.Delete(move)
-					if err := s.drive(ctx, cell, home); err != nil && ctx.Err() == nil {
+					if err := s.drive(ctx, cell, home, stager.take(home)); err != nil && ctx.Err() == nil {
 						s.Log.Warn("a home stays frozen until its move ends", "home", home.Name, "to", group.ID(home.Target), "error", err)
 						pause(ctx, time.Second, nil)
 					}
@@ -61,7 +67,7 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 
 // drive ends one move. Only the target's log says whether it happened: the old cell drops the home
 // once the target has served it, and thaws only once the target has committed never to.
-func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState) error {
+func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState, ahead *stage) error {
 	target, started := group.ID(home.Target), time.Now()
 	if voters, _ := s.Caller.Table().Voters(target); len(voters) == 0 {
 		s.Caller.Table().Suggest(target, home.TargetVoters)
@@ -76,7 +82,7 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 		return s.endOrphanedMove(ctx, cell, home)
 	}
 	last := wire.MoveStep_FINISH
-	failure := s.copyHome(ctx, cell, home)
+	failure := s.copyHome(ctx, cell, home, ahead)
 	if failure != nil && ctx.Err() != nil {
 		// The node leads no more. The next leader goes on with the move, unless it is refused now.
 		return failure
@@ -111,7 +117,7 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 
 // leftovers reports whether a home has moved, and was too large to be dropped in one step.
 func leftovers(home *wire.HomeState) bool {
-	return home.GetPhase() == wire.HomeState_MOVED && home.Records > 0
+	return home.GetPhase() == wire.HomeState_MOVED && home.Records > 0 && home.Stage == 0
 }
 
 func (s *Steward) dropLeftovers(ctx context.Context, cell group.ID, home *wire.HomeState) error {

@@ -135,6 +135,21 @@ func TestAFrozenHomeEndsUpInExactlyOneCell(t *testing.T) {
 
 // frozenHome returns the steward of a cell that has frozen a home for the next cell, and that cell.
 func frozenHome(t *testing.T) (*Steward, *lossyCell) {
+	s, target := servedHome(t)
+	freezeHome(t, s)
+	return s, target
+}
+
+func freezeHome(t *testing.T, s *Steward) *wire.HomeState {
+	result, err := s.moveStep(t.Context(), firstCell, &wire.MoveStep{
+		Step: wire.MoveStep_FREEZE, Home: "home", Epoch: 1, Target: uint64(firstCell + 1), TargetVoters: []string{"r1-s0"},
+	})
+	require.NoError(t, err)
+	require.Equal(t, wire.Code_OK, result.Code, result.Detail)
+	return result.Home
+}
+
+func servedHome(t *testing.T) (*Steward, *lossyCell) {
 	hub, base, table := transporttest.NewHub(), topologytest.Reference(2, 1), route.NewTable()
 	t.Cleanup(hub.Close)
 	network := hub.Join("r0-s0")
@@ -157,9 +172,6 @@ func frozenHome(t *testing.T) (*Steward, *lossyCell) {
 		put := &wire.Mutation{Key: acquire.Key, Fence: grant.Fence, Value: bytes.Repeat([]byte{1}, 1<<20)}
 		do(&wire.Operation{Session: 1, Kind: &wire.Operation_Write{Write: &wire.Write{Mutations: []*wire.Mutation{put}}}})
 	}
-	do(&wire.Operation{Kind: &wire.Operation_Move{Move: &wire.MoveStep{
-		Step: wire.MoveStep_FREEZE, Home: "home", Epoch: 1, Target: uint64(firstCell + 1), TargetVoters: []string{"r1-s0"},
-	}}})
 	return &Steward{Config: Config{Site: "r0-s0", Caller: caller, Log: slog.New(slog.DiscardHandler)}}, target
 }
 

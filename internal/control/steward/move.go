@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
@@ -33,9 +35,20 @@ func (s *Steward) Find(ctx context.Context, home string) (group.ID, error) {
 	return cell, err
 }
 
+// MoveOptions are an operator's choices about a move.
+type MoveOptions struct {
+	// AtOnce does without a stage.
+	AtOnce bool
+	// Patience, unless it is zero, is how long Move waits for the stage before it returns ErrCopying.
+	Patience time.Duration
+}
+
+// ErrCopying says that a home is still served by its old cell, and that its move goes on.
+var ErrCopying = errors.New("its values are on their way")
+
 // Move moves a home from the cell that serves it to another. It only starts the move and
 // watches: if ctx ends first the error wraps route.ErrUnknown, and the old cell carries on.
-func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) error {
+func (s *Steward) Move(ctx context.Context, home string, from, to group.ID, options MoveOptions) error {
 	groups := s.Maps.Atlas().Groups()
 	at := slices.IndexFunc(groups, func(p directory.Placed) bool { return p.ID == to && to.IsCell() && !p.Creating })
 	if at < 0 || from == to {
@@ -45,6 +58,10 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 	if err != nil {
 		return err
 	}
+	if options.Patience > 0 && state.Phase != wire.HomeState_SERVING && state.Target == uint64(to) {
+		// An earlier call has begun this move.
+		return s.awaitMove(ctx, from, home, state.Epoch)
+	}
 	if state.Phase != wire.HomeState_SERVING {
 		return fmt.Errorf("%w: home %s is already moving", route.ErrRefused, home)
 	}
@@ -52,18 +69,13 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		return err
 	}
 	epoch := state.Epoch + 1
-	target, err := s.readyMove(ctx, from, groups[at].Quorum)
+	if state.Bytes >= leastStaged && !options.AtOnce && s.Maps.Atlas().Format() >= replica.Format080 {
+		err = s.orderStaging(ctx, &wire.Staging{Cell: uint64(from), Home: home, Epoch: epoch, Target: groups[at].Quorum}, options.Patience)
+	} else {
+		err = s.freezeUnstaged(ctx, from, home, epoch, groups[at].Quorum)
+	}
 	if err != nil {
 		return err
-	}
-	result, err := s.moveStep(ctx, from, &wire.MoveStep{
-		Step: wire.MoveStep_FREEZE, Home: home, Epoch: epoch, Target: uint64(to), TargetVoters: probe.Voters(target),
-	})
-	if err != nil {
-		return err
-	}
-	if result.Code != wire.Code_OK || result.Home.GetPhase() == wire.HomeState_FROZEN && result.Home.Target != uint64(to) {
-		return fmt.Errorf("%w: another move of home %s got in first", route.ErrRefused, home)
 	}
 	if err := s.awaitMove(ctx, from, home, epoch); err != nil {
 		return err
@@ -79,6 +91,27 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		}
 		return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(to), Epoch: epoch}}}, nil
 	})
+	return nil
+}
+
+func (s *Steward) freezeUnstaged(ctx context.Context, from group.ID, home string, epoch uint64, to *wire.Quorum) error {
+	target, err := s.readyMove(ctx, from, to)
+	if err != nil {
+		return err
+	}
+	return s.freeze(ctx, from, home, epoch, target)
+}
+
+func (s *Steward) freeze(ctx context.Context, from group.ID, home string, epoch uint64, target *wire.ReplicaStatus) error {
+	result, err := s.moveStep(ctx, from, &wire.MoveStep{
+		Step: wire.MoveStep_FREEZE, Home: home, Epoch: epoch, Target: target.Group, TargetVoters: probe.Voters(target),
+	})
+	if err != nil {
+		return err
+	}
+	if result.Code != wire.Code_OK || result.Home.GetPhase() == wire.HomeState_FROZEN && result.Home.Target != target.Group {
+		return fmt.Errorf("%w: another move of home %s got in first", route.ErrRefused, home)
+	}
 	return nil
 }
 
@@ -124,9 +157,6 @@ func (s *Steward) awaitSlack(ctx context.Context, cell *wire.Quorum) *wire.Repli
 // prepare opens the congestion windows on a home's way while it is still served, and then has the
 // old cell's leader look out for it. It reports whether ctx is still live.
 func (s *Steward) prepare(ctx context.Context, from group.ID, target *wire.ReplicaStatus) bool {
-	tell := func(site string, message *wire.DirectoryMessage) {
-		s.Network.Send(site, transport.LaneRequest, transport.KindDirectory, wire.Encode(message))
-	}
 	fleet, source := s.Topology(), s.Caller.Leader(from)
 	var farthest time.Duration
 	remote := slices.DeleteFunc(append(probe.Voters(target), source), func(site string) bool {
@@ -134,11 +164,15 @@ func (s *Steward) prepare(ctx context.Context, from group.ID, target *wire.Repli
 		farthest = max(farthest, roundTrip)
 		return roundTrip == 0 || site == source
 	})
-	tell(source, &wire.DirectoryMessage{WarmRequests: []string{target.Leader}})
-	tell(target.Leader, &wire.DirectoryMessage{WarmLogs: remote})
+	s.tell(source, &wire.DirectoryMessage{WarmRequests: []string{target.Leader}})
+	s.tell(target.Leader, &wire.DirectoryMessage{WarmLogs: remote})
 	_, live := pause(ctx, min(warmRoundTrips*farthest, longestWarming), nil)
-	tell(source, &wire.DirectoryMessage{Moving: uint64(from)})
+	s.tell(source, &wire.DirectoryMessage{Moving: uint64(from)})
 	return live
+}
+
+func (s *Steward) tell(site string, message *wire.DirectoryMessage) {
+	s.Network.Send(site, transport.LaneRequest, transport.KindDirectory, wire.Encode(message))
 }
 
 func (s *Steward) awaitMove(ctx context.Context, from group.ID, home string, epoch uint64) error {

@@ -215,7 +215,7 @@ func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
 				return
 			}
 			ctx, cancel := context.WithTimeout(ctx, moveTimeout)
-			err := p.Move(ctx, move.home, move.from, move.to)
+			err := p.Move(ctx, move.home, move.from, move.to, MoveOptions{})
 			cancel()
 			if err != nil {
 				p.Log.Warn("could not even the load by moving a home", "home", move.home, "to", move.to, "error", err)

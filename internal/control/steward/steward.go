@@ -69,6 +69,8 @@ type Steward struct {
 	findings sync.Map
 	// surveys holds the *wire.Survey of each region quorum that the node leads.
 	surveys sync.Map
+	// stagers has the *stager of each cell that the node leads, and orders a channel for the failure of each order to stage, by its ID.
+	stagers, orders sync.Map
 }
 
 // New returns a steward that starts with Run and is fed by Receive.
@@ -77,7 +79,10 @@ func New(config Config) *Steward {
 }
 
 // Receive handles the notices of a move in a message. A dropped one only makes the move slower.
-func (s *Steward) Receive(_ string, message *wire.DirectoryMessage) {
+func (s *Steward) Receive(from string, message *wire.DirectoryMessage) {
+	if message.Staging != nil {
+		s.receiveStaging(from, message.Staging)
+	}
 	for _, site := range message.WarmRequests {
 		s.Network.Warm(site, transport.LaneRequest, warmBytes)
 	}
@@ -85,10 +90,15 @@ func (s *Steward) Receive(_ string, message *wire.DirectoryMessage) {
 		s.Network.Warm(site, transport.LaneLog, warmBytes)
 	}
 	if message.Moving != 0 {
-		select {
-		case s.moving <- group.ID(message.Moving):
-		default:
-		}
+		s.alert(group.ID(message.Moving))
+	}
+}
+
+// alert has a cell's task look out for a home that is about to be frozen.
+func (s *Steward) alert(cell group.ID) {
+	select {
+	case s.moving <- cell:
+	default:
 	}
 }
 

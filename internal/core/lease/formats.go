@@ -151,6 +151,8 @@ const (
 const (
 	// A record keeps a list of the grants that have not been accepted, and any of them can be rejected.
 	provisionalGrants = change(replica.Format080)
+	// A home's values may come ahead of its move.
+	stagedMoves
 	// A reservation is made only if it fits its host.
 	checkedReservations
 	// An event has the date of its entry.

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -39,6 +40,11 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 		result = s.refuse(h, step)
 	case wire.MoveStep_BAR:
 		result = s.bar(step)
+	case wire.MoveStep_STAGE, wire.MoveStep_UNSTAGE:
+		if !s.has(stagedMoves) {
+			return failure(wire.Code_INVALID, "unknown step")
+		}
+		result = s.stage(h, step)
 	case wire.MoveStep_FINISH:
 		// The step is repeated until the home has no records. Those that are left are never served.
 		if frozen || h != nil && h.Phase == wire.HomeState_MOVED && h.Epoch == step.Epoch {
@@ -167,7 +173,7 @@ func (s *State) serve(h *home) {
 		}
 	}
 	h.Phase, h.Target, h.TargetVoters, h.Installed, h.Horizon = wire.HomeState_SERVING, 0, nil, "", s.index
-	h.Restoring = false
+	h.Restoring, h.Stage = false, 0
 }
 
 func (s *State) purge(h *home, most int) {
@@ -179,7 +185,7 @@ func (s *State) purge(h *home, most int) {
 	}
 	s.replaceHosts(h, nil)
 	s.events.forget(h)
-	h.Installed = ""
+	h.Installed, h.Stage = "", 0
 }
 
 // begin readies a home for an epoch that the cell has not heard of, or returns nil if it serves
@@ -190,12 +196,14 @@ func (s *State) begin(h *home, step *wire.MoveStep) *home {
 	} else if h.serving() {
 		return nil
 	}
-	s.purge(h, maxRecords)
+	if !h.hasStage(step.Page) {
+		s.purge(h, maxRecords)
+	}
 	h.Phase, h.Epoch, h.Target, h.TargetVoters, h.Restoring = wire.HomeState_INSTALLING, step.Epoch, 0, nil, false
 	return h
 }
 
-func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
+func checkPage(step *wire.MoveStep) *wire.Result {
 	page := step.Page
 	if page == nil || Fence(page.Fence) > MaxFence {
 		return failure(wire.Code_INVALID, "the step has no valid page")
@@ -207,6 +215,14 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 			return failure(wire.Code_INVALID, "record %q does not belong in this page", saved.Key)
 		}
 	}
+	return nil
+}
+
+func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
+	if refusal := checkPage(step); refusal != nil {
+		return refusal
+	}
+	page := step.Page
 	if h.bars(step.Epoch) && !h.serving() {
 		return barred(h)
 	}
@@ -231,11 +247,18 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	if refusal := s.refusePage(); refusal != nil && len(page.Records) > 0 {
 		return refusal
 	}
+	staged, refusal := s.takeStaged(h, page)
+	if refusal != nil {
+		return refusal
+	}
 	copies := pageCopies{names: map[string]string{}, sessions: map[uint64]*wire.Claim{}}
 	for _, saved := range page.Records {
-		r := s.create(h, saved.Key)
-		if s.unsaved.record(r); saved.Version > 0 {
-			s.setValue(r, saved.Value)
+		var r *record
+		if saved.Staged {
+			r, staged = staged[0], staged[1:]
+			s.unsaved.record(r)
+		} else {
+			r = s.createFrom(h, saved)
 		}
 		saved.Pool, saved.Origin, saved.Owner = copies.name(saved.Pool), copies.name(saved.Origin), copies.claim(saved.Owner)
 		for i, waiter := range saved.Queue {
@@ -263,6 +286,15 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		s.spend(h, page.Silent)
 	}
 	return &wire.Result{}
+}
+
+// createFrom adds a page's record, with its value and nothing else.
+func (s *State) createFrom(h *home, saved *wire.SavedRecord) *record {
+	r := s.create(h, saved.Key)
+	if s.unsaved.record(r); saved.Version > 0 {
+		s.setValue(r, saved.Value)
+	}
+	return r
 }
 
 // pageCopies detaches from a page's log entry what its records have in common, once for all of them.
@@ -318,15 +350,18 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		return s.wrongCell(query.GetHome())
 	}
 	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source}
-	values := runReader{State: s, wants: func(_, r *record) bool { return r.home == h }}
-	size := 0
+	staged := newStamps(query.Staged)
+	values := runReader{State: s, wants: func(_, r *record) bool { return r.home == h && !staged.has(r) }}
+	size, most := 0, min(cmp.Or(int(query.PageBytes), exportPageBytes), exportPageBytes)
 	s.ascend(h.Name+"/", query.After, func(r *record) bool {
-		if size >= exportPageBytes {
+		if size >= most {
 			page.Next = page.Records[len(page.Records)-1].Key
 			return false
 		}
 		saved := r.save()
-		saved.Key, saved.Value = r.key, values.read(r, exportPageBytes-size)
+		if saved.Key, saved.Staged = r.key, staged.has(r); !saved.Staged {
+			saved.Value = values.read(r, most-size)
+		}
 		page.Records = append(page.Records, saved)
 		size += saved.SizeVT()
 		return true

@@ -76,12 +76,18 @@ func weakened(group *kestrelv1.GroupStatus, voters int) bool {
 }
 
 func (d *Drill) moveHome(home, to string) error {
-	return d.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
-		moved, err := admin.MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: home, To: to})
+	for {
+		var moved *kestrelv1.MoveHomeResponse
+		err := d.administer(func(ctx context.Context, admin kestrelv1.AdminClient) (err error) {
+			moved, err = admin.MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: home, To: to, Repeats: true})
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("move home %s to %s: %w", home, to, err)
 		}
-		d.Progress("home %s moved from %s to %s", home, moved.From, moved.To)
-		return nil
-	})
+		if !moved.Copying {
+			d.Progress("home %s moved from %s to %s", home, moved.From, moved.To)
+			return nil
+		}
+	}
 }
