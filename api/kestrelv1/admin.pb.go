@@ -812,7 +812,12 @@ type RegionStatus struct {
 	// Its steward has measured the sites, and has no voter to move.
 	Placed bool `protobuf:"varint,511,opt,name=placed,proto3" json:"placed,omitempty"`
 	// Unset if its controllers hold no records of a pool, or the sites have not been measured yet.
-	Forecast      *Forecast `protobuf:"bytes,512,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	Forecast *Forecast `protobuf:"bytes,512,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	// The cells that it is founding and the homes that it is moving, or will if the present load lasts.
+	CellsToAdd  uint32 `protobuf:"varint,520,opt,name=cells_to_add,json=cellsToAdd,proto3" json:"cells_to_add,omitempty"`
+	HomesToMove uint32 `protobuf:"varint,521,opt,name=homes_to_move,json=homesToMove,proto3" json:"homes_to_move,omitempty"`
+	// Its steward has measured the cells, and has none to add and no home to move.
+	Arranged      bool `protobuf:"varint,522,opt,name=arranged,proto3" json:"arranged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +941,27 @@ func (x *RegionStatus) GetForecast() *Forecast {
 		return x.Forecast
 	}
 	return nil
+}
+
+func (x *RegionStatus) GetCellsToAdd() uint32 {
+	if x != nil {
+		return x.CellsToAdd
+	}
+	return 0
+}
+
+func (x *RegionStatus) GetHomesToMove() uint32 {
+	if x != nil {
+		return x.HomesToMove
+	}
+	return 0
+}
+
+func (x *RegionStatus) GetArranged() bool {
+	if x != nil {
+		return x.Arranged
+	}
+	return false
 }
 
 // Forecast is what the loss of a region would ask of the others, going by what their machines now have to spare.
@@ -3100,7 +3126,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\vUNAVAILABLE\x10\x03\"?\n" +
 	"\vStopVerdict\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
-	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\xfd\x03\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\xe2\x04\n" +
 	"\fRegionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\tR\x06quorum\x12\x1a\n" +
@@ -3115,7 +3141,11 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\vwithoutPool\x12%\n" +
 	"\x0evoters_to_move\x18\xfe\x03 \x01(\rR\fvotersToMove\x12\x17\n" +
 	"\x06placed\x18\xff\x03 \x01(\bR\x06placed\x121\n" +
-	"\bforecast\x18\x80\x04 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\"=\n" +
+	"\bforecast\x18\x80\x04 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x12!\n" +
+	"\fcells_to_add\x18\x88\x04 \x01(\rR\n" +
+	"cellsToAdd\x12#\n" +
+	"\rhomes_to_move\x18\x89\x04 \x01(\rR\vhomesToMove\x12\x1b\n" +
+	"\barranged\x18\x8a\x04 \x01(\bR\barranged\"=\n" +
 	"\x05Heirs\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\v\n" +

@@ -2288,7 +2288,12 @@ type Survey struct {
 	// How many cells are changing their voters, or wait for their turn to.
 	VotersToMove uint32 `protobuf:"varint,4,opt,name=voters_to_move,json=votersToMove,proto3" json:"voters_to_move,omitempty"`
 	// The steward has watched the sites for long enough to judge them.
-	Measured      bool `protobuf:"varint,5,opt,name=measured,proto3" json:"measured,omitempty"`
+	Measured bool `protobuf:"varint,5,opt,name=measured,proto3" json:"measured,omitempty"`
+	// As in RegionStatus.
+	CellsToAdd  uint32 `protobuf:"varint,520,opt,name=cells_to_add,json=cellsToAdd,proto3" json:"cells_to_add,omitempty"`
+	HomesToMove uint32 `protobuf:"varint,521,opt,name=homes_to_move,json=homesToMove,proto3" json:"homes_to_move,omitempty"`
+	// Those two count what the latest load calls for.
+	Foreseen      bool `protobuf:"varint,522,opt,name=foreseen,proto3" json:"foreseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2354,6 +2359,27 @@ func (x *Survey) GetVotersToMove() uint32 {
 func (x *Survey) GetMeasured() bool {
 	if x != nil {
 		return x.Measured
+	}
+	return false
+}
+
+func (x *Survey) GetCellsToAdd() uint32 {
+	if x != nil {
+		return x.CellsToAdd
+	}
+	return 0
+}
+
+func (x *Survey) GetHomesToMove() uint32 {
+	if x != nil {
+		return x.HomesToMove
+	}
+	return 0
+}
+
+func (x *Survey) GetForeseen() bool {
+	if x != nil {
+		return x.Foreseen
 	}
 	return false
 }
@@ -2993,13 +3019,17 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\theld_back\x18\b \x01(\bR\bheldBack\x12\x12\n" +
 	"\x04sent\x18\t \x01(\x04R\x04sent\x12\x12\n" +
 	"\x04link\x18\n" +
-	" \x01(\x02R\x04link\"\xf8\x04\n" +
+	" \x01(\x02R\x04link\"\xdd\x05\n" +
 	"\x06Survey\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.kestrel.wire.Survey.SiteR\x05sites\x12/\n" +
 	"\x05cells\x18\x02 \x03(\v2\x19.kestrel.wire.Survey.CellR\x05cells\x12!\n" +
 	"\ffailing_over\x18\x03 \x01(\bR\vfailingOver\x12$\n" +
 	"\x0evoters_to_move\x18\x04 \x01(\rR\fvotersToMove\x12\x1a\n" +
-	"\bmeasured\x18\x05 \x01(\bR\bmeasured\x1a\xb0\x02\n" +
+	"\bmeasured\x18\x05 \x01(\bR\bmeasured\x12!\n" +
+	"\fcells_to_add\x18\x88\x04 \x01(\rR\n" +
+	"cellsToAdd\x12#\n" +
+	"\rhomes_to_move\x18\x89\x04 \x01(\rR\vhomesToMove\x12\x1b\n" +
+	"\bforeseen\x18\x8a\x04 \x01(\bR\bforeseen\x1a\xb0\x02\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\x06R\amachine\x12\x14\n" +

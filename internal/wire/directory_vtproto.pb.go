@@ -2544,6 +2544,32 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Foreseen {
+		i--
+		if m.Foreseen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.HomesToMove != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HomesToMove))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.CellsToAdd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellsToAdd))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Measured {
 		i--
 		if m.Measured {
@@ -3619,6 +3645,15 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.Measured {
 		n += 2
+	}
+	if m.CellsToAdd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CellsToAdd))
+	}
+	if m.HomesToMove != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HomesToMove))
+	}
+	if m.Foreseen {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10144,6 +10179,64 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Measured = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellsToAdd", wireType)
+			}
+			m.CellsToAdd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellsToAdd |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomesToMove", wireType)
+			}
+			m.HomesToMove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HomesToMove |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 522:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Foreseen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Foreseen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16784,6 +16877,64 @@ func (m *Survey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Measured = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellsToAdd", wireType)
+			}
+			m.CellsToAdd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellsToAdd |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomesToMove", wireType)
+			}
+			m.HomesToMove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HomesToMove |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 522:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Foreseen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Foreseen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,7 +17,7 @@ import (
 // promisedGap is how soon a record must have its next owner.
 const promisedGap = 15 * time.Second
 
-// describePlacement says how far each region's steward is from the voters that it wants, and what the region's loss would cost.
+// describePlacement says how far each region's steward is from the layout that it wants, and what the region's loss would cost.
 func describePlacement(status *kestrelv1.StatusResponse, s *survey) {
 	known := placement.Knowledge{Rooms: map[string]*wire.Echo_Room{}}
 	surveys := map[string]*wire.Survey{}
@@ -35,6 +35,8 @@ func describePlacement(status *kestrelv1.StatusResponse, s *survey) {
 	for _, region := range status.Regions {
 		region.VotersToMove = surveys[region.Quorum].GetVotersToMove()
 		region.Placed = surveys[region.Quorum].GetMeasured() && region.VotersToMove == 0
+		region.CellsToAdd, region.HomesToMove = surveys[region.Quorum].GetCellsToAdd(), surveys[region.Quorum].GetHomesToMove()
+		region.Arranged = surveys[region.Quorum].GetForeseen() && region.CellsToAdd+region.HomesToMove == 0
 		if forecast := planner.Forecast(region.Name, pooledIn(s, region.Name)); forecast != nil && !region.Dark {
 			region.Forecast = describeForecast(forecast)
 		}

@@ -28,6 +28,8 @@ const (
 	restAfterMove = 10 * time.Minute
 	// largestMove, as a burst, keeps the time for which a home is frozen short. Operators may move larger ones.
 	largestMove = 40 << 20
+	// With a stage that time depends only on the records. The bytes then bound how long the move takes.
+	mostStagedRecords, mostStagedBytes = 40_000, 256 << 20
 )
 
 // balancer evens the sizes and the loads of a region's cells. It is pure.
@@ -36,6 +38,8 @@ type balancer struct {
 	observedAt time.Time
 	// periods counts those that have been observed since the last reset.
 	periods int
+	// stages says that moves send their values ahead.
+	stages bool
 }
 
 // homeLoad is a home as it was last seen. Its revision goes with it from cell to cell.
@@ -133,7 +137,20 @@ func (b *balancer) plan(cells []group.ID, expected map[string]float64) []planned
 }
 
 func (b *balancer) movable(home *homeLoad) bool {
-	return burstOf(home.HomeState) <= largestMove && !b.observedAt.Before(home.restUntil)
+	small := burstOf(home.HomeState) <= largestMove
+	stageable := b.stages && home.Records <= mostStagedRecords && home.Bytes <= mostStagedBytes
+	return (small || stageable) && !b.observedAt.Before(home.restUntil)
+}
+
+// foreseen is the balancer as it will be if the last period's load lasts.
+func (b *balancer) foreseen() *balancer {
+	future := &balancer{homes: map[string]*homeLoad{}, observedAt: b.observedAt, periods: balancePeriods, stages: b.stages}
+	for name, home := range b.homes {
+		steady := *home
+		steady.rates = slices.Repeat(home.rates[:min(len(home.rates), 1)], balancePeriods)
+		future.homes[name] = &steady
+	}
+	return future
 }
 
 // scale is one measure of a region's cells.

@@ -226,3 +226,28 @@ func TestARegionWithManySmallCellsEmptiesTheRestAndUsesThemAgainAsItGrows(t *tes
 	require.Equal(t, []int{0, 0, 0, 0, 10, 10, 10, 10}, r.homesPerCell())
 	require.Empty(t, r.run(6*time.Hour, 0.25))
 }
+
+func TestHomesThatOutgrowACellGetOneEachIfTheyCanBeStaged(t *testing.T) {
+	for stages, want := range map[bool][]int{false: {0, 0, 0, 0, 5}, true: {1, 1, 1, 1, 1}} {
+		r := newLoadedRegion(times(5, 80))
+		r.sites, r.stages = 5, stages
+		for _, h := range r.homes {
+			h.records, h.bytes = 13_000, 13_000<<12
+		}
+		r.run(5*time.Minute, 0)
+		require.Equal(t, want, r.homesPerCell())
+		require.Empty(t, r.run(time.Hour, 0.25))
+	}
+}
+
+func TestMovesAreForeseenAfterOnePeriod(t *testing.T) {
+	for _, cells := range [][][]float64{{{900, 500, 100}, {200}}, {{900, 500}, {1000}}} {
+		r := newLoadedRegion(cells...)
+		require.Empty(t, r.run(2*statsPeriod, 0))
+		var foreseen []string
+		for _, move := range r.foreseen().arrange(r.cells, len(r.cells), nil) {
+			foreseen = append(foreseen, move.home)
+		}
+		require.Equal(t, r.run(time.Hour, 0), foreseen)
+	}
+}

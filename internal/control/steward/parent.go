@@ -3,12 +3,11 @@ package steward
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -21,8 +20,6 @@ const (
 	statsPeriod = 10 * time.Second
 	// stepTimeout bounds each call of a pass, so that one sick group delays the others little.
 	stepTimeout = 3 * time.Second
-	// moveTimeout is how long the balancer waits for one move.
-	moveTimeout = time.Minute
 	// homesPerCommand bounds how many homes one command creates.
 	homesPerCommand = 100
 )
@@ -34,11 +31,8 @@ type parent struct {
 	repairer *repairer
 	balancer balancer
 	surveyed *surveys
-	// wantedCells is how many the region's records and their rate of change last called for.
-	wantedCells int
-	// balancing is set while the balancer's moves run, and halted when they must end.
-	balancing, halted atomic.Bool
-	stats             map[group.ID]*wire.Stats
+	arranging
+	stats map[group.ID]*wire.Stats
 	// statsAt is when the statistics were last read, and holdingAt when leaving sites were last found to hold records.
 	statsAt, holdingAt time.Time
 	// background holds probes and moves, which outlast a pass.
@@ -111,7 +105,7 @@ func (p *parent) pass(ctx context.Context) error {
 	}
 	p.surveyed.inform(v, p.stats)
 	change := p.repairer.planChange(v, p.stats)
-	p.surveys.Store(p.id, p.surveyed.conclude(v))
+	p.surveys.Store(p.id, p.describeLayout(v, p.surveyed.conclude(v)))
 	if p.wantedCells > len(own.Quorums) && p.wantedCells > int(own.LeastCells) {
 		change.LeastCells = uint32(p.wantedCells)
 	}
@@ -166,10 +160,11 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 		}
 	}
 	reads.Wait()
-	healthy, calm := v.healthy(), true
+	well, calm := true, true
 	for i, quorum := range v.own.Quorums {
 		id := group.ID(quorum.Group)
-		healthy = healthy && fresh[i] != nil
+		// A cell that is being founded, or is taking other voters in place of sound ones, leaves the loads as they are.
+		well = well && (quorum.Creating || fresh[i] != nil && len(probe.Able(v.leaders[id])) >= len(quorum.Desired))
 		calm = calm && fresh[i].GetFailovers() == p.stats[id].GetFailovers()
 		if fresh[i] != nil {
 			p.stats[id] = fresh[i]
@@ -177,54 +172,8 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 	}
 	if due {
 		p.statsAt = v.now
-		p.balance(ctx, v, healthy, calm)
+		p.balance(ctx, v, well, calm)
 	}
-}
-
-// balance starts the balancer's moves, one after another, unless there has just been a failover.
-// A missing voter or a failed move ends them, and the loads are then measured afresh.
-func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
-	if p.halted.Load() || !healthy {
-		p.balancer.reset()
-		p.halted.Store(p.balancing.Load())
-		return
-	}
-	stats := map[group.ID]*wire.Stats{}
-	for _, quorum := range v.own.Quorums {
-		stats[group.ID(quorum.Group)] = p.stats[group.ID(quorum.Group)]
-	}
-	p.balancer.observe(v.now, stats)
-	if p.balancing.Load() || !calm {
-		return
-	}
-	p.wantedCells = p.balancer.cellsWanted(len(stats), len(v.own.Sites))
-	// Homes wait for the last new cell, or they would move twice.
-	if max(p.wantedCells, v.leastCells()) > len(stats) {
-		return
-	}
-	withSpace := slices.DeleteFunc(slices.Sorted(maps.Keys(stats)), func(cell group.ID) bool { return v.leaders[cell].GetShortage() != nil })
-	moves := p.balancer.arrange(withSpace, v.leastCells(), expectedSizes(v))
-	if len(moves) == 0 {
-		return
-	}
-	p.balancing.Store(true)
-	p.background.Go(func() {
-		defer p.balancing.Store(false)
-		for _, move := range moves {
-			if p.halted.Load() {
-				return
-			}
-			ctx, cancel := context.WithTimeout(ctx, moveTimeout)
-			err := p.Move(ctx, move.home, move.from, move.to, MoveOptions{})
-			cancel()
-			if err != nil {
-				p.Log.Warn("could not even the load by moving a home", "home", move.home, "to", move.to, "error", err)
-				p.halted.Store(true)
-				return
-			}
-			p.Log.Info("moved a home to even the load", "home", move.home, "from", move.from, "to", move.to)
-		}
-	})
 }
 
 // instruct sends each group what its parent's map asks of it and it does not have yet.

@@ -1,0 +1,135 @@
+package steward
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/process/threads"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// moveTimeout is how long the balancer waits for one move.
+	moveTimeout = 3 * time.Minute
+	// So many of a region's cells shed homes together, each one at a time.
+	sheddingAtOnce = 4
+)
+
+// arranging is how far a region is with the number of its cells and the places of its homes.
+type arranging struct {
+	// wantedCells is how many the region's records and their rate of change last called for.
+	wantedCells int
+	// movesLeft counts the balancer's moves that have yet to end, and halted is set when they must.
+	movesLeft atomic.Int32
+	halted    atomic.Bool
+	// foreseen says that the region has been well for a whole period. If that period's load lasts, it will add
+	// dueCells and move dueHomes.
+	foreseen           bool
+	dueCells, dueHomes int
+}
+
+// balance starts the balancer's moves, unless there has just been a failover or voters are changing.
+// A missing voter or a failed move ends them, and the loads are then measured afresh.
+func (p *parent) balance(ctx context.Context, v *view, well, calm bool) {
+	moving := p.movesLeft.Load() > 0
+	p.foreseen, p.dueCells, p.dueHomes = false, 0, 0
+	if p.halted.Load() || !well {
+		p.balancer.reset()
+		p.halted.Store(moving)
+		return
+	}
+	stats := map[group.ID]*wire.Stats{}
+	for _, quorum := range v.own.Quorums {
+		stats[group.ID(quorum.Group)] = cmp.Or(p.stats[group.ID(quorum.Group)], &wire.Stats{})
+	}
+	p.balancer.stages = v.atlas.Format() >= replica.Format080
+	p.balancer.observe(v.now, stats)
+	if moving || !calm {
+		return
+	}
+	var moves []plannedMove
+	if p.wantedCells, moves = p.balancer.decide(v); len(moves) > 0 && v.healthy() && !slices.ContainsFunc(v.own.Quorums, (*wire.Quorum).GetCreating) {
+		p.movesLeft.Store(int32(len(moves)))
+		p.background.Go(func() { p.makeMoves(ctx, moves) })
+	} else if p.foreseen = p.balancer.periods > 0; p.foreseen {
+		cells, later := p.balancer.foreseen().decide(v)
+		p.dueCells, p.dueHomes = cells-len(stats), len(later)
+	}
+}
+
+// decide returns how many cells the region should have and, if it has them, the moves among them.
+func (b *balancer) decide(v *view) (wantedCells int, moves []plannedMove) {
+	var withSpace []group.ID
+	for _, quorum := range v.own.Quorums {
+		if id := group.ID(quorum.Group); v.leaders[id].GetShortage() == nil {
+			withSpace = append(withSpace, id)
+		}
+	}
+	cells := len(v.own.Quorums)
+	// Homes wait for the last new cell, or they would move twice.
+	if wantedCells = b.cellsWanted(cells, len(v.own.Sites)); max(wantedCells, v.leastCells()) > cells {
+		return wantedCells, nil
+	}
+	slices.Sort(withSpace)
+	return wantedCells, b.arrange(withSpace, v.leastCells(), expectedSizes(v))
+}
+
+func (p *parent) makeMoves(ctx context.Context, moves []plannedMove) {
+	bySource := map[group.ID][]plannedMove{}
+	for _, move := range moves {
+		bySource[move.from] = append(bySource[move.from], move)
+	}
+	var (
+		shedding errgroup.Group
+		chore    threads.Chore
+	)
+	shedding.SetLimit(sheddingAtOnce)
+	for _, cell := range slices.Sorted(maps.Keys(bySource)) {
+		shedding.Go(func() error {
+			for _, move := range bySource[cell] {
+				if chore.Await(ctx) && !p.halted.Load() {
+					p.makeMove(ctx, move)
+				}
+				p.movesLeft.Add(-1)
+			}
+			return nil
+		})
+	}
+	_ = shedding.Wait() // A failure has set halted.
+}
+
+func (p *parent) makeMove(ctx context.Context, move plannedMove) {
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+	defer cancel()
+	if err := p.Move(ctx, move.home, move.from, move.to, MoveOptions{}); err != nil {
+		p.Log.Warn("could not even the load by moving a home", "home", move.home, "to", move.to, "error", err)
+		p.halted.Store(true)
+		return
+	}
+	p.Log.Info("moved a home to even the load", "home", move.home, "from", move.from, "to", move.to)
+}
+
+// describeLayout adds to a region's survey what it has yet to do with its cells and homes.
+func (p *parent) describeLayout(v *view, survey *wire.Survey) *wire.Survey {
+	if v.isRoot() {
+		return survey
+	}
+	running := 0
+	for _, quorum := range v.own.Quorums {
+		if !quorum.Creating {
+			running++
+		}
+	}
+	survey.CellsToAdd = uint32(max(max(v.leastCells(), p.wantedCells, len(v.own.Quorums))-running, p.dueCells))
+	survey.HomesToMove = uint32(int(p.movesLeft.Load()) + p.dueHomes)
+	survey.Foreseen = p.foreseen
+	return survey
+}
