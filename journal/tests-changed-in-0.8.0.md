@@ -60,3 +60,12 @@ These changes are model-made, and want a second reader. [Six voters](six-voters.
 | The simulator's check that an entry is on a majority | Six voters count as five while the committed log has one benched | That is the new rule. At all other times it still demands four |
 | `TestApplyingAFileMakesTheMapsDescribeIt`, `TestANewRegionIsFoundedOnSitesThatAnswer`, `TestNoFileChangesTheNumberOfVoters`, `TestAFormatIsTurnedOnJustWhenThatStopsNoNodeAndNoGroup` | Expect six voters, of which three are no majority | Their fleets now get six |
 | `TestParse` | A file that names no spread has none | It now depends on the cluster's voters |
+
+## Staged moves
+
+These need a home that stays frozen while many megabytes cross, so their `move-home` now has `--at-once`, which does what the command did before. Nothing else in them has changed.
+
+- The cases `moves/owner-dies-in-long-move`, `moves/known-owner-dies-in-long-move`, `transit/crash-ends-restarted-session`, `clients/python-keeps-lost-lease`, and in `restore`: `retirement-misses-moving-home`, `called-off-move-served-twice`, `home-frozen-for-retired-cell` and `second-recovery-takes-frozen-copy`.
+- `TestRecoveryInMidMove`, `TestAHomeThatWasMovingToARetiredCellIsServedAgain` and `TestAMoveEndsAlthoughItsDriverAndItsCallerDie`.
+
+The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing. A new one waits.

@@ -63,6 +63,9 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 			if err := o.Validate(); err != nil {
 				return codedError{exitUsage, err}
 			}
+			if !command.Flags().Changed("rest-limit") {
+				o.RestLimit = o.UsualRestLimit()
+			}
 			o.Progress = progressTo(command)
 			result, err := drill.Run(command.Context(), scenario, o)
 			if err != nil {
@@ -88,6 +91,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.BoolVar(&o.Loopback, "loopback", false, "do without the test network, and so without delay")
 	flags.BoolVar(&o.ClientTLS, "client-tls", false, "make controllers use TLS, as nodes always do")
 	flags.DurationVar(&o.Warmup, "warmup", o.Warmup, "how long traffic runs before it is measured")
+	flags.DurationVar(&o.RestLimit, "rest-limit", 0, restUsage+" (default: 5m from 512 MiB of records, and else 0)")
 	flags.DurationVar(&o.Calm, "calm", o.Calm, "how long traffic is measured before the fault")
 	flags.DurationVar(&o.FaultFor, "fault-for", 0, "the least that a fault lasts (default: the drill's own time)")
 	if scenario.Name == "region-dark" {
@@ -129,6 +133,8 @@ func drillShowCommand() *cobra.Command {
 		},
 	}
 }
+
+const restUsage = "let traffic run for up to so long, until no cell, home or voter is due to move; 0 does not wait"
 
 func shapeFlags(flags *pflag.FlagSet, s *drill.Shape) {
 	flags.IntSliceVar(&s.Sites, "sites", s.Sites, "the sites in each region: one `count`, or a list such as 200,50,120")

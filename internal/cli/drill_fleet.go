@@ -37,6 +37,7 @@ through the drill and prints the result. All exit 0 only if it passed. Use a pri
 	workloadFlags(flags, &fleet.Plan.Workload)
 	ttlFlag(flags, &fleet.Shape, &fleet.Plan.Workload)
 	flags.DurationVar(&fleet.Warmup, "warmup", fleet.Warmup, "how long traffic runs before it is measured")
+	flags.DurationVar(&fleet.RestLimit, "rest-limit", fleet.RestLimit, restUsage)
 	flags.DurationVar(&fleet.Calm, "calm", fleet.Calm, "how long traffic is measured before the fault")
 	flags.DurationVar(&fleet.FaultFor, "fault-for", fleet.FaultFor, "how long the fault lasts")
 	flags.DurationVar(&fleet.Recovery, "recovery", fleet.Recovery, "how long traffic runs after the fault")

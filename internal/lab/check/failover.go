@@ -163,6 +163,9 @@ func (r *record) measureTraffic() {
 		if op.Kind == history.Doubt && op.End >= r.run.Start && !r.silenced(op) {
 			r.summary.Doubts++
 		}
+		if op.Kind == history.Doubt && op.End < r.run.Start {
+			r.summary.EarlyDoubts++
+		}
 		if op.Is(history.Storm) {
 			r.measureStorm(op)
 		}

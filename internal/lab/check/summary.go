@@ -86,6 +86,8 @@ type Summary struct {
 	// WritesFailed and Doubts count only controllers that were not silenced.
 	WritesFailed int64 `json:"writes_failed"`
 	Doubts       int64 `json:"doubts"`
+	// EarlyDoubts are those before Run.Start.
+	EarlyDoubts int64 `json:"early_doubts"`
 	// Probes counts writes under old and made-up fences by outcome.
 	Probes map[string]int64 `json:"probes"`
 	// Timeline is indexed by the time since Run.Start, in units of Run.SliceLength.
@@ -168,6 +170,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.WritesFailed += other.WritesFailed
 	s.CalmAcknowledged += other.CalmAcknowledged
 	s.Doubts += other.Doubts
+	s.EarlyDoubts += other.EarlyDoubts
 	s.GrantGap.Merge(other.GrantGap)
 	s.WriteGap.Merge(other.WriteGap)
 	s.FirstWrite.Merge(other.FirstWrite)

@@ -43,6 +43,13 @@ func (d *Drill) operate(call func(context.Context, *client.Client) error) error 
 	return call(ctx, operator)
 }
 
+func (d *Drill) awaitRest(began time.Time, limit time.Duration) {
+	d.must(d.operate(func(_ context.Context, operator *client.Client) error {
+		d.result.Rest = awaitRest(d.ctx, operator, began, limit, d.Progress)
+		return nil
+	}))
+}
+
 // awaitRepair lets the fault last until, at one moment, every group has five voters that are heard and current, none of them dead.
 func (o outage) awaitRepair(dead sites) {
 	o.Progress("waiting for five voters in every group")

@@ -36,6 +36,8 @@ type FleetPlan struct {
 	Fault FleetFault
 	// Traffic runs for Warmup, Calm, FaultFor and Recovery in turn.
 	Warmup, Calm, FaultFor, Recovery time.Duration
+	// RestLimit is how long the warm-up may go on until the fleet is at [Rest]. With zero the drill does not wait.
+	RestLimit time.Duration
 	// PausedOwners is on how many machines of the other regions the controllers then freeze for 10 s, while their nodes run.
 	PausedOwners int
 	// ClocksApart gives every node and load a monotonic clock of its own. Wall clocks stay as the operator has set them.
@@ -53,7 +55,7 @@ func DefaultFleetPlan() FleetPlan {
 	o := Defaults()
 	return FleetPlan{
 		Shape: o.Shape, Plan: Plan{Workload: o.Workload, Port: 7000}, Fault: Dark,
-		Warmup: 5 * time.Second, Calm: 10 * time.Second, FaultFor: pastDeadline, Recovery: 8 * time.Second,
+		Warmup: 5 * time.Second, RestLimit: 90 * time.Second, Calm: 10 * time.Second, FaultFor: pastDeadline, Recovery: 8 * time.Second,
 		ClockError: 20 * time.Millisecond, JoinLimit: time.Minute, StepLimit: time.Minute,
 	}
 }
@@ -63,7 +65,7 @@ func (p FleetPlan) Validate() error {
 	switch {
 	case !slices.Contains([]FleetFault{Dark, CutOff, Frozen}, p.Fault):
 		return fmt.Errorf("the fault is %s, %s or %s, not %q", Dark, CutOff, Frozen, p.Fault)
-	case min(p.Warmup, p.Recovery, p.ClockError) < 0 || min(p.Calm, p.FaultFor, p.JoinLimit, p.StepLimit) <= 0:
+	case min(p.Warmup, p.RestLimit, p.Recovery, p.ClockError) < 0 || min(p.Calm, p.FaultFor, p.JoinLimit, p.StepLimit) <= 0:
 		return errors.New("no time may be negative, and the calm, the fault and the limits must last")
 	case p.PausedOwners < 0 || p.PausedOwners > len(p.survivors())/2:
 		return fmt.Errorf("owners can be paused on 0 to %d machines: half of those outside the first region", len(p.survivors())/2)

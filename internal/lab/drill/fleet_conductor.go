@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -23,6 +24,8 @@ const (
 	redialPeriod = 500 * time.Millisecond
 	// Machines get this long to hear of the start, and their hosts then report before it.
 	startNotice = time.Second + 2*searchWarmup
+	// They get this long to hear of the calm, and to read their counters before it.
+	calmNotice = time.Second + countLead
 	// movesEnd is the time from the end of the traffic for the moves that it began.
 	movesEnd = 3 * time.Second
 	// Each checker is connected to every other, so a large fleet has only some.
@@ -65,7 +68,9 @@ func conduct(ctx context.Context, f Fleet, from netip.Addr) (*Result, error) {
 	everywhere(ctx, c, setUpStep, c.StepLimit, same(none{}))
 	result.SetUpSeconds = time.Since(began).Round(100 * time.Millisecond).Seconds()
 
-	reports := c.play(ctx)
+	var calm history.Time
+	calm, result.Rest = c.warmUp(ctx)
+	reports := c.play(ctx, calm)
 	everywhere(ctx, c, readBackStep, 3*c.StepLimit, same(history.Now().Add(movesEnd)))
 	milestones := slices.Concat(slices.Collect(maps.Values(everywhere(ctx, c, stopStep, c.StepLimit, same(none{}))))...)
 	c.figures.Clocks = compareClocks(before, c.readClocks(ctx))
@@ -179,11 +184,19 @@ func (c *conductor) note(format string, args ...any) {
 	c.problems = append(c.problems, fmt.Sprintf(format, args...))
 }
 
-// play runs the traffic and the faults.
-func (c *conductor) play(ctx context.Context) map[string]played {
-	var p programme
-	p.Start = history.Now().Add(startNotice)
-	p.Calm = p.Start.Add(c.Warmup)
+// warmUp starts the traffic and waits for the fleet's rest. It returns when the calm may begin.
+func (c *conductor) warmUp(ctx context.Context) (calm history.Time, rest *Rest) {
+	start := history.Now().Add(startNotice)
+	everywhere(ctx, c, trafficStep, c.StepLimit, same(start))
+	if host := c.conductorHost(); c.RestLimit > 0 && c.present[host] != nil {
+		rest = among(ctx, c, []string{host}, restStep, startNotice+c.RestLimit+limits.RequestTimeout, same(start))[host]
+	}
+	return max(start.Add(c.Warmup), history.Now().Add(calmNotice)), rest
+}
+
+// play measures the traffic, and runs the faults.
+func (c *conductor) play(ctx context.Context, calm history.Time) map[string]played {
+	p := programme{Calm: calm}
 	p.Fault = p.Calm.Add(c.Calm)
 	p.Heal = p.Fault.Add(c.FaultFor)
 	p.Pause = p.Heal.Add(c.Recovery)

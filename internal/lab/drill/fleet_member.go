@@ -67,6 +67,8 @@ func (m *member) serve(ctx context.Context, listener net.Listener) error {
 	clockStep.handle(mux, func(context.Context, none) (history.Time, error) { return history.Unshifted(), nil })
 	nodesStep.handle(mux, inTurn(m, m.startNodes))
 	setUpStep.handle(mux, inTurn(m, m.setUp))
+	trafficStep.handle(mux, inTurn(m, m.startTraffic))
+	restStep.handle(mux, inTurn(m, m.awaitRest))
 	playStep.handle(mux, inTurn(m, m.play))
 	readBackStep.handle(mux, inTurn(m, m.readBack))
 	stopStep.handle(mux, inTurn(m, m.stop))

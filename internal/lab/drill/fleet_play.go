@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/firewall"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/load"
@@ -42,12 +43,32 @@ func (m *member) prepareWall() (err error) {
 	return err
 }
 
-// play runs the traffic and the fault by the clock, and returns when the load is ready to read back.
+func (m *member) startTraffic(_ context.Context, at history.Time) (none, error) {
+	if m.load == nil {
+		return none{}, errNotStarted
+	}
+	m.load.tell(at)
+	return none{}, nil
+}
+
+// awaitRest asks the machine's last node.
+func (m *member) awaitRest(ctx context.Context, began history.Time) (*Rest, error) {
+	if m.cluster == nil {
+		return nil, errNotStarted
+	}
+	operator, err := client.Dial([]string{m.cluster.Sites[len(m.cluster.Sites)-1].Addr}, client.WithTLS(m.cluster.TLS))
+	if err != nil {
+		return nil, err
+	}
+	defer operator.Close()
+	return awaitRest(ctx, operator, began.Instant(), m.RestLimit, m.Progress), nil
+}
+
+// play measures the traffic and runs the fault by the clock, and returns when the load is ready to read back.
 func (m *member) play(ctx context.Context, p programme) (report played, err error) {
 	if m.load == nil {
 		return report, errNotStarted
 	}
-	m.load.tell(p.Start)
 	if err := m.load.await(ctx, load.MomentStop); err != nil {
 		return report, err
 	}

@@ -23,6 +23,8 @@ var (
 	clockStep    = step[none, history.Time]{"clock"}
 	nodesStep    = step[nodesOrder, none]{"start-nodes"}
 	setUpStep    = step[none, none]{"set-up"}
+	trafficStep  = step[history.Time, none]{"start-traffic"}
+	restStep     = step[history.Time, *Rest]{"await-rest"}
 	playStep     = step[programme, played]{"play"}
 	readBackStep = step[history.Time, none]{"read-back"}
 	stopStep     = step[none, []milestone]{"stop"}
@@ -50,9 +52,9 @@ type nodesOrder struct {
 	Ahead time.Duration
 }
 
-// programme has the times of the traffic, of its measured part, of the fault, and of any pause of owners.
+// programme has the times of the traffic's measured part, of the fault, of any pause of owners, and of the traffic's end.
 type programme struct {
-	Start, Calm, Fault, Heal, Pause, Stop history.Time
+	Calm, Fault, Heal, Pause, Stop history.Time
 }
 
 // played is what one machine did and used.

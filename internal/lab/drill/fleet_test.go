@@ -32,6 +32,7 @@ type rehearsed struct {
 	Problems []string
 	Failback struct{ Count int } `json:"failback_ms"`
 	Storm    struct{ Count int } `json:"storm_ms"`
+	Rest     *Rest
 	Fleet    struct {
 		Absent []string
 		Calm   MachinesUse
@@ -51,7 +52,7 @@ func rehearse(t *testing.T, absent string, args ...string) *rehearsal {
 	t.Cleanup(network.Close)
 	r := &rehearsal{T: t, dir: t.TempDir()}
 	// With fewer hosts a region has none with a GPU, and rightly refuses a query for one as misspelt.
-	args = append(strings.Fields("drill fleet --json --sites 2 --records 600 --writes 100 --hosts 750 --queries 10 --warmup 1s --calm 1s --recovery 3s"), args...)
+	args = append(strings.Fields("drill fleet --json --sites 2 --records 600 --writes 100 --hosts 750 --queries 10 --warmup 1s --rest-limit 0 --calm 1s --recovery 3s"), args...)
 	for region := range regions {
 		args = append(args, "--region", fmt.Sprintf("%v,%v", testnet.SiteAddr(region, 0), testnet.SiteAddr(region, 1)))
 	}
@@ -103,6 +104,16 @@ func TestAFleetsRegionIsCutOffAlive(t *testing.T) {
 	result := rehearse(t, "", "--fault", "cut").result()
 	require.True(t, result.Passed)
 	require.Equal(t, 200, result.Moved)
+}
+
+func TestAFleetComesToRestBeforeItsCalm(t *testing.T) {
+	if !*all {
+		t.Skip("needs -drills.all")
+	}
+	result := rehearse(t, "", "--rest-limit", "2m", "--fault-for", "5s").result()
+	require.True(t, result.Passed)
+	require.Empty(t, result.Rest.Left)
+	require.GreaterOrEqual(t, result.Rest.Seconds, loadShowsAfter.Seconds())
 }
 
 func TestABusyFleetMeetsEveryFaultInOneRun(t *testing.T) {

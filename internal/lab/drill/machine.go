@@ -89,17 +89,16 @@ func (m Machine) RunLoad(ctx context.Context, when func(context.Context, load.Mo
 	if _, err := os.Stat(assignment.History); err == nil {
 		return fmt.Errorf("%s exists: each run needs a new cluster and new directories", assignment.History)
 	}
-	var (
-		searching errgroup.Group
-		start     time.Time
-	)
+	var searching errgroup.Group
+	searchCtx, stopSearch := context.WithCancel(ctx)
+	defer stopSearch()
 	times := load.Timetable{StepLimit: stepLimit, When: func(ctx context.Context, moment load.Moment) (time.Time, error) {
 		at, err := when(ctx, moment)
 		switch moment {
 		case load.MomentStart:
-			start = at
+			searching.Go(func() error { return m.runSearch(searchCtx, controllers, at) })
 		case load.MomentStop:
-			searching.Go(func() error { return m.runSearch(ctx, controllers, start, at) })
+			time.AfterFunc(time.Until(at), stopSearch)
 		default:
 		}
 		return at, err

@@ -51,6 +51,8 @@ type Options struct {
 
 	// Traffic runs for Warmup unmeasured and for Calm measured before the first fault.
 	Warmup, Calm time.Duration
+	// RestLimit is how long the traffic may run unmeasured until the fleet is at [Rest]. With zero the drill does not wait.
+	RestLimit time.Duration
 	// FaultFor is the least that a fault lasts, or zero for the scenario's own time.
 	FaultFor time.Duration
 	// Repair keeps a dark region away until every group has all its voters again.
@@ -91,7 +93,7 @@ func (o Options) Validate() error {
 	switch {
 	case !(o.Loss >= 0 && o.Loss < 1):
 		return fmt.Errorf("a loss of %v is not a fraction below 1", o.Loss)
-	case min(o.Jitter, o.SiteRoundTrip, o.Warmup, o.FaultFor) < 0 || o.Calm <= 0:
+	case min(o.Jitter, o.SiteRoundTrip, o.Warmup, o.RestLimit, o.FaultFor) < 0 || o.Calm <= 0:
 		return errors.New("no time may be negative, and the calm must last")
 	case o.SiteLimits.CPU != 0 && !(o.SiteLimits.CPU >= confine.LeastCPU && o.SiteLimits.CPU <= mostCores):
 		return fmt.Errorf("a node's share of the CPU is from %v to %v cores, not %v", confine.LeastCPU, mostCores, o.SiteLimits.CPU)

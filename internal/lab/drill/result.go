@@ -65,6 +65,7 @@ type Result struct {
 	SearchDetail     *SearchResult `json:"search,omitempty"`
 
 	SetUpSeconds      float64        `json:"set_up_s,omitempty"`
+	Rest              *Rest          `json:"rest,omitempty"`
 	FiveVotersSeconds float64        `json:"five_voters_s,omitempty"`
 	Balance           *Balance       `json:"balance,omitempty"`
 	Evacuation        *Evacuation    `json:"evacuation,omitempty"`
@@ -87,6 +88,9 @@ func (r *Result) fill(s *check.Summary, fleet *layout, workload load.Workload) {
 	r.Failback, r.Storm, r.WantedGap = s.Failback.Spread(), s.Storm.Spread(), s.WantedGap.Spread()
 	r.Write, r.OverQuorum = s.CalmWrites.Spread(), s.OverQuorum.Spread()
 	r.WritesFailed, r.Doubts, r.OldFences = s.WritesFailed, s.Doubts, s.Probes
+	if r.Rest != nil {
+		r.Rest.Doubts = s.EarlyDoubts
+	}
 	r.Others = map[string]tally.Spread{}
 	for kind, latencies := range s.Others {
 		r.Others[kind] = latencies.Spread()
@@ -122,6 +126,8 @@ func (r *Result) Rows() (rows []Row) {
 	spread := func(label string, s tally.Spread) { add(s.Count > 0, label, "%v", s) }
 	add(true, "History", "%d operations on %d records; %d sites, %d cells", r.Operations, r.Records, r.Sites, r.Cells)
 	add(r.WAN == wanNone, "Network", "no delay between regions")
+	add(r.Fleet != nil, "Set-up", "%v s", r.SetUpSeconds)
+	rows = append(rows, r.Rest.rows()...)
 	add(r.RecordsAffected > 0, "Records moved", "%d of %d", r.RecordsMoved, r.RecordsAffected)
 	spread("Grant gap", r.GrantGap)
 	spread("Write gap", r.WriteGap)

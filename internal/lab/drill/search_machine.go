@@ -19,13 +19,11 @@ const (
 	roundsFile = "rounds.history"
 )
 
-// runSearch runs the hosts and askers of some sites from a little before the traffic until it stops.
-func (m Machine) runSearch(ctx context.Context, own sites, start, stop time.Time) error {
+// runSearch runs the hosts and askers of some sites from a little before the traffic until ctx ends.
+func (m Machine) runSearch(ctx context.Context, own sites, start time.Time) error {
 	if !m.Workload.Searches() {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, stop)
-	defer cancel()
 	sleep.For(ctx, time.Until(start)-2*searchWarmup)
 	assignment := searchAssignment{Config: m.searchConfig(m.Workload, own), Log: filepath.Join(m.Dir, searchFile)}
 	return assignment.run(ctx, func(*searchload.Load) {})

@@ -63,12 +63,11 @@ func (l *Load) Keep(ctx context.Context, times Timetable) (problems error) {
 	await := func(at time.Time) { sleep.Until(ctx, at) }
 
 	take(SetUp)
-	start, stop := when(MomentStart), when(MomentStop)
-	await(start)
+	await(when(MomentStart))
 	if !slices.ContainsFunc(l.controllers, func(c *controller) bool { return c.session == nil }) {
 		take(StartTraffic)
 	}
-	await(stop)
+	await(when(MomentStop))
 	take(StopTraffic)
 	take(Settle)
 	take(AwaitMoves)
