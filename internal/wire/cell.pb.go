@@ -3953,7 +3953,9 @@ type Answer struct {
 	ListsLaterHomes bool     `protobuf:"varint,170,opt,name=lists_later_homes,json=listsLaterHomes,proto3" json:"lists_later_homes,omitempty"`
 	Unserved        []uint32 `protobuf:"varint,171,rep,packed,name=unserved,proto3" json:"unserved,omitempty"`
 	// How many records need an heir or soon will, if the cell has lacked room for them. Otherwise zero.
-	Wanting       uint64 `protobuf:"varint,190,opt,name=wanting,proto3" json:"wanting,omitempty"`
+	Wanting uint64 `protobuf:"varint,190,opt,name=wanting,proto3" json:"wanting,omitempty"`
+	// In a page of a session's stream: more records wait for heirs to take these up. The node says when it has delivered them.
+	HoldsBack     bool `protobuf:"varint,195,opt,name=holds_back,json=holdsBack,proto3" json:"holds_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4189,6 +4191,13 @@ func (x *Answer) GetWanting() uint64 {
 		return x.Wanting
 	}
 	return 0
+}
+
+func (x *Answer) GetHoldsBack() bool {
+	if x != nil {
+		return x.HoldsBack
+	}
+	return false
 }
 
 type Record struct {
@@ -5386,8 +5395,10 @@ type Deal struct {
 	// and to the heirs that have the fewest. This field and those after it are from format 8.
 	Window uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
 	// These records go before the others, whatever the window.
-	First         []string         `protobuf:"bytes,5,rep,name=first,proto3" json:"first,omitempty"`
-	Vicinities    []*Deal_Vicinity `protobuf:"bytes,6,rep,name=vicinities,proto3" json:"vicinities,omitempty"`
+	First      []string         `protobuf:"bytes,5,rep,name=first,proto3" json:"first,omitempty"`
+	Vicinities []*Deal_Vicinity `protobuf:"bytes,6,rep,name=vicinities,proto3" json:"vicinities,omitempty"`
+	// Up to so many records go first because their last owners wrote them far more often than the rest.
+	Busiest       uint32 `protobuf:"varint,7,opt,name=busiest,proto3" json:"busiest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5462,6 +5473,13 @@ func (x *Deal) GetVicinities() []*Deal_Vicinity {
 		return x.Vicinities
 	}
 	return nil
+}
+
+func (x *Deal) GetBusiest() uint32 {
+	if x != nil {
+		return x.Busiest
+	}
+	return 0
 }
 
 // Recall asks an owner to release a lease, for a successor if one is named.
@@ -7414,7 +7432,7 @@ type Deal_Heir struct {
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Heirs of a lower tier are filled first.
 	Tier uint32 `protobuf:"varint,2,opt,name=tier,proto3" json:"tier,omitempty"`
-	// In a deal with a window: how quick its site has been. If set, it stands in for the heir's capacity when heirs are compared.
+	// If set, it stands in for the heir's capacity when heirs are compared. From format 8.
 	Weight        uint32 `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7946,7 +7964,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
 	"\x06staged\x18\x88\x04 \x03(\x06R\x06staged\x12\x1e\n" +
 	"\n" +
-	"page_bytes\x18\x89\x04 \x01(\rR\tpageBytes\"\xfb\a\n" +
+	"page_bytes\x18\x89\x04 \x01(\rR\tpageBytes\"\x9b\b\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -7981,7 +7999,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"all_labels\x18\xa1\x01 \x01(\bR\tallLabels\x12+\n" +
 	"\x11lists_later_homes\x18\xaa\x01 \x01(\bR\x0flistsLaterHomes\x12\x1b\n" +
 	"\bunserved\x18\xab\x01 \x03(\rR\bunserved\x12\x19\n" +
-	"\awanting\x18\xbe\x01 \x01(\x04R\awanting\"\x9c\x02\n" +
+	"\awanting\x18\xbe\x01 \x01(\x04R\awanting\x12\x1e\n" +
+	"\n" +
+	"holds_back\x18\xc3\x01 \x01(\bR\tholdsBack\"\x9c\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -8151,7 +8171,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abare_ms\x18\x15 \x01(\rR\x06bareMs\x12\x1d\n" +
 	"\atouched\x18< \x01(\x04H\x00R\atouched\x88\x01\x01B\n" +
 	"\n" +
-	"\b_touched\"\xf5\x02\n" +
+	"\b_touched\"\x8f\x03\n" +
 	"\x04Deal\x12-\n" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x12\x1a\n" +
 	"\babridged\x18\x02 \x01(\bR\babridged\x12\x19\n" +
@@ -8160,7 +8180,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05first\x18\x05 \x03(\tR\x05first\x12;\n" +
 	"\n" +
 	"vicinities\x18\x06 \x03(\v2\x1b.kestrel.wire.Deal.VicinityR\n" +
-	"vicinities\x1aL\n" +
+	"vicinities\x12\x18\n" +
+	"\abusiest\x18\a \x01(\rR\abusiest\x1aL\n" +
 	"\x04Heir\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04tier\x18\x02 \x01(\rR\x04tier\x12\x16\n" +

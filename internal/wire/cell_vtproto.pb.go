@@ -3601,6 +3601,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldsBack {
+		i--
+		if m.HoldsBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Wanting != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wanting))
 		i--
@@ -5641,6 +5653,11 @@ func (m *Deal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.Busiest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Busiest))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Vicinities) > 0 {
 		for iNdEx := len(m.Vicinities) - 1; iNdEx >= 0; iNdEx-- {
@@ -8831,6 +8848,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Wanting != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Wanting))
 	}
+	if m.HoldsBack {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9564,6 +9584,9 @@ func (m *Deal) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Busiest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Busiest))
 	}
 	if m.Patient {
 		n += 3
@@ -19197,6 +19220,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23817,6 +23860,25 @@ func (m *Deal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busiest", wireType)
+			}
+			m.Busiest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Busiest |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Patient", wireType)
@@ -36628,6 +36690,26 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -41357,6 +41439,25 @@ func (m *Deal) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busiest", wireType)
+			}
+			m.Busiest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Busiest |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Patient", wireType)

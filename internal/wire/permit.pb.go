@@ -84,7 +84,9 @@ type Touch struct {
 	Holder uint64 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// The sites that have given those supports. They change no state.
-	Sponsors      []string `protobuf:"bytes,4,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
+	Sponsors []string `protobuf:"bytes,4,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
+	// The per cent of the node's machine that is taken, or 110 if the node's work waits. It changes no state. From format 8.
+	Load          uint32 `protobuf:"varint,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *Touch) GetSponsors() []string {
 		return x.Sponsors
 	}
 	return nil
+}
+
+func (x *Touch) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
 }
 
 // Touched is a cell's answer to a touch. Its lists run in parallel with the touch's sessions.
@@ -1018,12 +1027,13 @@ var File_wire_permit_proto protoreflect.FileDescriptor
 
 const file_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/permit.proto\x12\fkestrel.wire\"\x95\x03\n" +
+	"\x11wire/permit.proto\x12\fkestrel.wire\"\xa9\x03\n" +
 	"\x05Touch\x127\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1b.kestrel.wire.Touch.SessionR\bsessions\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
-	"\bsponsors\x18\x04 \x03(\tR\bsponsors\x1a\x86\x02\n" +
+	"\bsponsors\x18\x04 \x03(\tR\bsponsors\x12\x12\n" +
+	"\x04load\x18\x14 \x01(\rR\x04load\x1a\x86\x02\n" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\rR\alastsMs\x12\x1a\n" +

@@ -19,6 +19,10 @@ const (
 	maxDeals = 64
 	// Deals may find no heir for orphans, and are then repeated. So at most this many are tried at once.
 	maxOrphansDealt = 16 * lease.DealRecords
+	// So many records are worth dealing by the heirs' spare time. Fewer cost any machine little, and are shared evenly.
+	leastWeighed = 1024
+	// An heir's share would be nothing at this load, which is a little above any that a node reports.
+	boundlessLoad = 120
 	// roomPatience lets a surveyor find that its first promise of room is unused, and make another.
 	roomPatience = 10 * time.Second
 )
@@ -48,6 +52,11 @@ func (c *Cell) addDeal(command *wire.Command, held int) (deals int) {
 	deal.First, c.wanted = c.wanted, nil
 	due = c.keepPace(deal, command.Expire, due)
 	return (due + lease.DealRecords - 1) / lease.DealRecords
+}
+
+// bySpareTime scales a weight by a node's load. A machine that is 30% busy gets 75% of it, one at 90% gets 25%, and a late node 8%.
+func bySpareTime(weight, load int) uint32 {
+	return uint32(int64(weight)*int64(max(boundlessLoad-load, 1))/boundlessLoad) + 1
 }
 
 func sessionsOf(expiries []*wire.SessionRound) (ids []lease.SessionID) {
@@ -101,7 +110,11 @@ func (c *Cell) deal(records int, anyPool bool, near vicinities) *wire.Deal {
 	named, room := map[string]int{}, map[string]int{}
 	for _, heir := range candidates {
 		if c.joinVicinity(near, heir.Session, heir.tier) || all || named[heir.Pool] < heirsPerPool || room[heir.Pool] < records {
-			deal.Heirs = append(deal.Heirs, &wire.Deal_Heir{Session: uint64(heir.ID), Tier: heir.tier})
+			entry := &wire.Deal_Heir{Session: uint64(heir.ID), Tier: heir.tier}
+			if records >= leastWeighed && c.state.Paces() {
+				entry.Weight = bySpareTime(heir.Capacity, heir.Load)
+			}
+			deal.Heirs = append(deal.Heirs, entry)
 			named[heir.Pool]++
 			room[heir.Pool] += heir.Room
 		}

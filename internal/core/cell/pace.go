@@ -10,7 +10,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A large burst is dealt as fast as heirs write what they have got, and no faster. What waits then waits in the cell, where it has
+// A large burst is dealt as fast as heirs take up what they have got, and no faster. What waits then waits in the cell, where it has
 // no owner yet: the next deal can give it to whichever heir is least behind, and a request can take it at once. Streams and the
 // nodes' queues hold one window at most, so nothing waits long behind them. Nothing is ever taken back from an heir.
 //
@@ -19,17 +19,19 @@ import (
 //
 // The window opens further for three reasons:
 //
-//   - It grows by what heirs have written in the last span. So it doubles with each round trip while those are the limit.
-//   - They have written hardly anything for a span. A controller need not write what it inherits.
+//   - It grows by what heirs have taken up in the last span. So it doubles with each round trip while those are the limit.
+//   - They have taken up hardly anything for a span, so those that hold the window may be stuck.
 //   - The burst would not be dealt by paceEnds. A quarter is dealt by half that time, whatever the heirs do.
 
 const (
 	// The first window holds so many bytes, and a record counts for pacedOverhead besides its value.
 	firstWindowBytes, pacedOverhead = 8 << 20, 256
-	// Heirs have stalled if they write less than one part in stallShare of the first window in a span. It then grows so many times.
+	// Heirs have stalled if they take up less than one part in stallShare of the first window in a span. It then grows so many times.
 	stallShare, stallGrowth = 8, 3
 	// A site that has written nothing weighs as if it had written one part in trustShare of an even share of the first window.
 	trustShare = 2
+	// The busiest records get one part in busyShare of the first window.
+	busyShare = 4
 )
 
 // pace is the leader's window for one burst. A new leader has none, and deals all that is left at once.
@@ -40,18 +42,14 @@ type pace struct {
 	span             time.Duration
 	first, least     int
 	reviewAt, nextAt time.Duration
-	// base is how many records were unwritten before the burst.
-	base int
-	// written counts the burst's first writes, and writtenAt each site's. lately has that count at the deals of the last span, and at one before.
-	written   int
-	writtenAt map[string]int
-	lately    deque.Deque[writtenBy]
+	// lately has how many records had been taken up at the deals of the last span, and at one before.
+	lately deque.Deque[takenBy]
 	// orphans is how many there were at the last deal, and full says that its window left records over.
 	orphans int
 	full    bool
 }
 
-type writtenBy struct {
+type takenBy struct {
 	at    time.Duration
 	count int
 }
@@ -74,11 +72,8 @@ func (c *Cell) reviewPace(expiries []*wire.SessionRound, held int) {
 			return
 		}
 		span := paceSpan + 2*c.QuorumRoundTrip()
-		*p = pace{
-			total: unsettled, beganAt: c.now, endsAt: permit.Never, span: span, first: first, least: first, reviewAt: c.now + 2*span,
-			base: c.state.Unwritten(), writtenAt: map[string]int{},
-		}
-		c.state.TakeFirstWrites(func(string, int) {})
+		*p = pace{total: unsettled, beganAt: c.now, endsAt: permit.Never, span: span, first: first, least: first, reviewAt: c.now + 2*span}
+		c.state.BeginUptake()
 	}
 	p.total += held
 	for _, named := range expiries {
@@ -104,53 +99,52 @@ func (c *Cell) keepPace(deal *wire.Deal, expiries []*wire.SessionRound, due int)
 	if p.total == 0 {
 		return due
 	}
-	c.state.TakeFirstWrites(func(site string, count int) {
-		p.written += count
-		p.writtenAt[site] += count
-	})
-	window := p.window(c.now)
-	deal.Window = uint32(p.base + window)
-	c.weigh(deal.Heirs)
+	uptake := c.state.Uptake()
+	window, excused := p.window(c.now, uptake.Written+uptake.Lying), uptake.Earlier+uptake.Lying
+	deal.Window = uint32(excused + window)
+	if len(expiries) > 0 {
+		deal.Busiest = uint32(p.first / busyShare)
+	}
+	if uptake.Written > uptake.Lying {
+		c.weighByUptake(deal.Heirs, uptake.WrittenAt)
+	}
 	unsettled, orphans := c.state.Backlog()
 	reached := window + c.state.Awaited(sessionsOf(expiries)) + len(deal.First)
 	if len(expiries) > 0 || orphans > p.orphans {
 		// These deals may only settle.
 		reached += max(max(due, unsettled)-lease.LargeBurst, 0)
 	}
-	p.full = orphans != p.orphans || unsettled > 0 || len(expiries) > 0 || c.state.Unwritten() > p.base+p.first/2
+	p.full = orphans != p.orphans || unsettled > 0 || len(expiries) > 0 || c.state.Unwritten() > excused+p.first/2
 	p.orphans, p.nextAt = orphans, c.now+paceGap
 	return min(due, reached)
 }
 
-// weigh has each site's part of the window follow what it has written. With equal parts, the burst would end as the slowest
+// weighByUptake has each site's part of the window follow what it has written. With equal parts, the burst would end as the slowest
 // worked off its last one.
-func (c *Cell) weigh(heirs []*wire.Deal_Heir) {
-	p := &c.pace
-	if p.written == 0 {
-		return
-	}
-	sites, distinct := make([]string, len(heirs)), map[string]bool{}
+func (c *Cell) weighByUptake(heirs []*wire.Deal_Heir, writtenAt map[string]int) {
+	sessions, sites := make([]lease.Session, len(heirs)), map[string]bool{}
 	for i, heir := range heirs {
-		session, _ := c.state.Session(lease.SessionID(heir.Session))
-		sites[i], distinct[session.Site] = session.Site, true
+		sessions[i], _ = c.state.Session(lease.SessionID(heir.Session))
+		sites[sessions[i].Site] = true
 	}
-	for i, heir := range heirs {
-		heir.Weight = uint32(p.writtenAt[sites[i]] + p.first/(len(distinct)*trustShare) + 1)
+	trust := c.pace.first / (len(sites) * trustShare)
+	for i, session := range sessions {
+		heirs[i].Weight = uint32(writtenAt[session.Site]) + bySpareTime(trust, session.Load)
 	}
 }
 
-// window is how many of the burst's records may be unwritten.
-func (p *pace) window(now time.Duration) int {
-	p.lately.PushBack(writtenBy{now, p.written})
+// window takes how many of the burst's records have been taken up, and returns how many more may be with heirs.
+func (p *pace) window(now time.Duration, taken int) int {
+	p.lately.PushBack(takenBy{now, taken})
 	for p.lately.Len() > 1 && p.lately.At(1).at <= now-p.span {
 		p.lately.PopFront()
 	}
-	lately := p.written - p.lately.Front().count
+	lately := max(taken-p.lately.Front().count, 0)
 	if now >= p.reviewAt && lately < p.first/stallShare {
 		p.least, p.reviewAt = min(p.least*stallGrowth, p.total), now+p.span
 	}
 	elapsed := float64(now-p.beganAt) / float64(p.endsAt-p.beganAt)
-	overdue := int(elapsed*elapsed*float64(p.total)) - p.written
+	overdue := int(elapsed*elapsed*float64(p.total)) - taken
 	return max(p.least+lately, overdue)
 }
 

@@ -52,7 +52,7 @@ func (s *State) deal(named *wire.Deal) {
 		d.run = terms.shorten(s.runLength(len(d.heirs)), len(d.heirs))
 		d.patient = named.Patient && s.has(revokesAwaitRoom)
 	}
-	wanted := s.dealWanted(named.First, dealerOf)
+	wanted := s.dealWanted(named, dealerOf)
 	allowed := terms.allowance(s, DealRecords-wanted)
 	onlySettle := len(terms.vicinities) == 0 && s.scattered()
 	records := s.unsettled(allowed)

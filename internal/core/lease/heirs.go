@@ -19,6 +19,8 @@ const (
 type terms struct {
 	// abridged says that the cell has heirs which the deal does not name.
 	abridged bool
+	// weighted says that heirs' weights count.
+	weighted bool
 	// window is zero unless the deal is paced. unwrittenAt then has each site's unwritten records.
 	window      int
 	unwrittenAt map[string]*int
@@ -42,7 +44,7 @@ type heir struct {
 }
 
 func (s *State) termsOf(named *wire.Deal) *terms {
-	t := &terms{abridged: named.Abridged}
+	t := &terms{abridged: named.Abridged, weighted: s.has(pacedDeals)}
 	if !s.has(pacedDeals) {
 		return t
 	}
@@ -69,9 +71,9 @@ func (s *State) termsOf(named *wire.Deal) *terms {
 }
 
 func (t *terms) heir(c *session, named *wire.Deal_Heir) heir {
-	h := heir{session: c, tier: named.Tier, weight: c.Capacity}
-	if t.window > 0 {
-		h.weight, h.atSite = cmp.Or(named.Weight, c.Capacity), t.unwrittenAt[c.Controller.Site]
+	h := heir{session: c, tier: named.Tier, weight: c.Capacity, atSite: t.unwrittenAt[c.Controller.Site]}
+	if t.weighted {
+		h.weight = cmp.Or(named.Weight, c.Capacity)
 	}
 	return h
 }
@@ -164,34 +166,6 @@ func (d *dealer) choose(lot []*record, keeper *session) *session {
 		}
 	}
 	return cmp.Or(best.session, lastResort)
-}
-
-// unwritten reports whether a record's owner has inherited it in a failover, and has yet to write it.
-func (r *record) unwritten() bool { return r.inherited && r.sequence == 0 && !r.balanced }
-
-// noteFirstWrite comes before a record stops being unwritten.
-func (s *State) noteFirstWrite(r *record) {
-	r.owner.unwritten--
-	s.inheritances++
-	r.owner.firstWrites++
-}
-
-// Unwritten counts the records that attached sessions have inherited and not written.
-func (s *State) Unwritten() (records int) {
-	for _, c := range s.attached {
-		records += c.unwritten
-	}
-	return records
-}
-
-// TakeFirstWrites visits the sites whose heirs have made some since the last call.
-func (s *State) TakeFirstWrites(visit func(site string, count int)) {
-	for _, c := range s.attached {
-		if c.firstWrites > 0 {
-			visit(c.Controller.Site, c.firstWrites)
-			c.firstWrites = 0
-		}
-	}
 }
 
 // Paces reports whether deals may have a window, wanted records and vicinities.

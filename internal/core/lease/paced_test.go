@@ -145,3 +145,50 @@ func TestADealOfFormat7HasNoWindow(t *testing.T) {
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: paced(200, 2)})
 	require.Equal(t, 400, c.held(2))
 }
+
+func TestBusyRecordsGoBeforeIdleOnes(t *testing.T) {
+	c := newCell(t)
+	c.fill(1000, 0)
+	for key, writes := range map[string]uint64{"h/00900": 2, "h/00901": 30, "h/00902": 50, "h/00903": 40} {
+		c.ok(write(&wire.Mutation{Key: key, Fence: c.read(key).Fence, Sequence: writes}))
+	}
+	c.ok(standBy(2, 1000))
+	named := paced(200, 2)
+	named.Busiest = 2
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: named})
+	require.Equal(t, 200, c.held(2))
+	for key, dealt := range map[string]bool{"h/00900": false, "h/00901": false, "h/00902": true, "h/00903": true} {
+		require.Equal(t, dealt, c.records.find(key).held(), key)
+	}
+}
+
+func TestGrantsLieOnceTheyAreDeliveredAndNotWritten(t *testing.T) {
+	c := newCell(t)
+	c.fill(1000, 0)
+	heir := c.all(standByAt(2, "a", 1000), standByAt(3, "b", 1000), standByAt(4, "c", 1000))[0]
+	c.BeginUptake()
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: paced(300, 2, 3, 4)})
+	page, _ := c.streamed(2, heir.Attachment, 0)
+	require.True(t, page.HoldsBack)
+	c.takeUp(3, 50)
+	for _, session := range []uint64{2, 3} {
+		c.ok(&wire.Operation{Session: session, Kind: &wire.Operation_Attach{Attach: &wire.Attach{Controller: controller(session), Heard: 1}}})
+	}
+	require.Equal(t, Uptake{Written: 50, WrittenAt: map[string]int{"b": 50}, Lying: c.held(2)}, c.Uptake())
+
+	c.command(&wire.Command{Deal: deal(2, 3, 4)})
+	page, _ = c.streamed(2, heir.Attachment, 0)
+	require.False(t, page.HoldsBack)
+	c.BeginUptake()
+	require.Equal(t, Uptake{WrittenAt: map[string]int{}, Earlier: 950}, c.Uptake())
+}
+
+func TestHeirsAreFilledByTheirWeights(t *testing.T) {
+	c := newCell(t)
+	c.fill(400, 0)
+	c.all(standBy(2, 400), standBy(3, 400))
+	named := deal(2, 3)
+	named.Heirs[0].Weight, named.Heirs[1].Weight = 30, 10
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: named})
+	require.InDelta(t, 300, c.held(2), 8)
+}

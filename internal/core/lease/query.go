@@ -159,6 +159,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 	case query.After >= c.Newest:
 		return answer, false
 	}
+	answer.HoldsBack = c.unwritten > 0 && s.holdsBack()
 	notices, size, skipped := c.noticesAfter(query.After), 0, 0
 	// noticesBefore reports whether they all fit the page.
 	noticesBefore := func(position uint64) bool {

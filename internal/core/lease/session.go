@@ -38,8 +38,8 @@ type session struct {
 	held, inherited, recalled int
 	// unwritten counts the inherited records that it has yet to write.
 	unwritten int
-	// firstWrites is local, and for TakeFirstWrites.
-	firstWrites int
+	// uptake is local.
+	uptake uptake
 	// wanted holds those of its records that have a queue. It is nil if there are none.
 	wanted *recordIndex
 	// notices is the stream's, oldest first, and noticeBytes their size.
@@ -184,6 +184,7 @@ func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Resu
 		return result
 	}
 	s.noteHeard(c, attach.Heard)
+	c.uptake.delivered = c.uptake.delivered || attach.Heard > 0
 	s.reviewDuty(c)
 	if s.noteRead(c, attach.Read); attach.Reclaim {
 		s.reclaim(c)
@@ -313,12 +314,15 @@ type Session struct {
 	AdoptedAt  uint64
 	Touched    uint64
 	Held, Room int
+	Capacity   int
+	// Load is as in the last touch that this replica has applied.
+	Load int
 }
 
 func (s *State) describeSession(c *session) Session {
 	d := c.described
 	d.Round, d.Newest, d.Barrier = s.round(c), c.Newest, c.Barrier
-	d.Held, d.Room = c.held, c.room()
+	d.Held, d.Room, d.Capacity = c.held, c.room(), int(c.Capacity)
 	d.Touched = c.Touched
 	d.AdoptedAt = c.Round
 	return d

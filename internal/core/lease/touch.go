@@ -21,6 +21,7 @@ func (s *State) touch(touch *wire.Touch) *wire.Result {
 		}
 		// Nothing has changed that would call for a new copy of the sessions.
 		s.unsaved.sessions[c.id] = struct{}{}
+		c.described.Load = int(touch.Load)
 		answer.Attachments[i] = c.Attachment
 		answer.Newest[i] = c.Newest
 		answer.Barriers[i] = c.Barrier

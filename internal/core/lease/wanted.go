@@ -1,12 +1,25 @@
 package lease
 
-import "slices"
+import (
+	"cmp"
+	"slices"
 
-// A record is wanted if someone is queued for it, or has read it while it waited for its deal. Each deal begins with such records.
+	"example.com/kestrel/internal/wire"
+)
+
+// A record is wanted if someone is queued for it, or has read it while it waited for its deal. Each deal begins with such records,
+// and a large burst goes on with those that were busiest.
 // Queues are in the state. Reads are not, so the replica that answers one tells the leader, which names the key in a deal.
 
 // MaxAsked is how many keys a replica keeps for the next deal. Further ones go in their turn, or when they are read again.
 const MaxAsked = 1024
+
+const (
+	// A record was busy if its last lease had over busyFactor times the mean of writes. Its owner numbers them, so none counts for more than mostCountedWrites.
+	busyFactor, mostCountedWrites = 4, 1 << 32
+	// The search for those ends after about so many records.
+	mostScanned = 4 * LargeBurst
+)
 
 func (c *session) countWanted(r *record, delta int) {
 	if c.wanted == nil {
@@ -51,8 +64,37 @@ func (s *State) Awaited(ending []SessionID) (records int) {
 	return records
 }
 
-// dealWanted gives out about DealRecords of the records with a queue, and then those with some keys. It returns how many that were.
-func (s *State) dealWanted(keys []string, dealerOf func(*record) *dealer) (dealt int) {
+// busiest lists up to so many records of ended sessions that were written far more often than the rest, the most often first.
+func (s *State) busiest(most int) (busy []*record) {
+	if most == 0 {
+		return nil
+	}
+	var writes, seen uint64
+	s.scanEnded(func(r *record) { writes, seen = writes+min(r.sequence, mostCountedWrites), seen+1 })
+	s.scanEnded(func(r *record) {
+		if r.sequence > busyFactor*(writes/seen+1) {
+			busy = append(busy, r)
+		}
+	})
+	slices.SortStableFunc(busy, func(a, b *record) int { return cmp.Compare(b.sequence, a.sequence) })
+	return busy[:min(len(busy), most)]
+}
+
+// scanEnded visits about mostScanned records of the ended sessions, and some of each.
+func (s *State) scanEnded(visit func(*record)) {
+	left := mostScanned
+	for i, c := range s.ended {
+		share := left/(len(s.ended)-i) + 1
+		c.records.Ascend(func(r *record) bool {
+			visit(r)
+			share, left = share-1, left-1
+			return share > 0
+		})
+	}
+}
+
+// dealWanted gives out about DealRecords of the records with a queue, and then the named and the busiest ones. It returns how many that were.
+func (s *State) dealWanted(named *wire.Deal, dealerOf func(*record) *dealer) (dealt int) {
 	if !s.has(pacedDeals) {
 		return 0
 	}
@@ -71,12 +113,12 @@ func (s *State) dealWanted(keys []string, dealerOf func(*record) *dealer) (dealt
 			break
 		}
 	}
-	for _, key := range keys {
+	for _, key := range named.First {
 		if r := s.records.find(key); r != nil && r.home.serving() && dealerOf(r).window > 0 {
 			records = append(records, r)
 		}
 	}
-	for _, r := range records {
+	for _, r := range append(records, s.busiest(int(named.Busiest))...) {
 		if dealt >= DealRecords {
 			break
 		}

@@ -34,6 +34,8 @@ type page struct {
 	leaving []*wire.Grant
 	// unheard says that the cell waits to be told of its delivery, and awaitsRenewal that a renewal must follow that first.
 	unheard, awaitsRenewal bool
+	// holdsBack says that the cell has records which wait for these to be taken up.
+	holdsBack bool
 }
 
 // Events implements kestrelv1.OwnershipServer.
@@ -129,6 +131,9 @@ func (s *session) nextPage(stream sleep.Signal) (*kestrelv1.EventsResponse, erro
 	if next.unheard && !next.awaitsRenewal {
 		s.reportHeard(l, time.Now())
 	}
+	if next.holdsBack {
+		s.reportDelivery(l)
+	}
 	l.reading.Consumed(next.bytes)
 	s.passBarrier(l)
 	return next.response, nil
@@ -211,7 +216,7 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 		unheard := slices.ContainsFunc(answer.Grants, (*wire.Grant).GetUnheard)
 		awaitsRenewal := slices.ContainsFunc(answer.Grants, (*wire.Grant).GetAwaitsRenewal)
 		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })
-		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving, unheard, awaitsRenewal})
+		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving, unheard, awaitsRenewal, answer.HoldsBack})
 		s.events.Notify()
 	}
 }

@@ -45,6 +45,8 @@ type link struct {
 	reading           *reading
 	unreported        unreported
 	hearing           hearing
+	// burstAt is when the client was first sent a page of the cell's last large burst.
+	burstAt time.Time
 	// behind says that the last page was not all that the cell had. The next may hold the rest of a
 	// bundle, or say that a home has left again, so no move may be called over in between.
 	behind bool
