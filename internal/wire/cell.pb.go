@@ -5398,7 +5398,9 @@ type Deal struct {
 	First      []string         `protobuf:"bytes,5,rep,name=first,proto3" json:"first,omitempty"`
 	Vicinities []*Deal_Vicinity `protobuf:"bytes,6,rep,name=vicinities,proto3" json:"vicinities,omitempty"`
 	// Up to so many records go first because their last owners wrote them far more often than the rest.
-	Busiest       uint32 `protobuf:"varint,7,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	Busiest uint32 `protobuf:"varint,7,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	// How many records were undealt or unwritten when the deal was proposed. The window grows by as many as have been written since.
+	Outstanding   uint32 `protobuf:"varint,8,opt,name=outstanding,proto3" json:"outstanding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5478,6 +5480,13 @@ func (x *Deal) GetVicinities() []*Deal_Vicinity {
 func (x *Deal) GetBusiest() uint32 {
 	if x != nil {
 		return x.Busiest
+	}
+	return 0
+}
+
+func (x *Deal) GetOutstanding() uint32 {
+	if x != nil {
+		return x.Outstanding
 	}
 	return 0
 }
@@ -8171,7 +8180,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abare_ms\x18\x15 \x01(\rR\x06bareMs\x12\x1d\n" +
 	"\atouched\x18< \x01(\x04H\x00R\atouched\x88\x01\x01B\n" +
 	"\n" +
-	"\b_touched\"\x8f\x03\n" +
+	"\b_touched\"\xb1\x03\n" +
 	"\x04Deal\x12-\n" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x12\x1a\n" +
 	"\babridged\x18\x02 \x01(\bR\babridged\x12\x19\n" +
@@ -8181,7 +8190,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"vicinities\x18\x06 \x03(\v2\x1b.kestrel.wire.Deal.VicinityR\n" +
 	"vicinities\x12\x18\n" +
-	"\abusiest\x18\a \x01(\rR\abusiest\x1aL\n" +
+	"\abusiest\x18\a \x01(\rR\abusiest\x12 \n" +
+	"\voutstanding\x18\b \x01(\rR\voutstanding\x1aL\n" +
 	"\x04Heir\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04tier\x18\x02 \x01(\rR\x04tier\x12\x16\n" +

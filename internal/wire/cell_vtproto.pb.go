@@ -5654,6 +5654,11 @@ func (m *Deal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Outstanding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outstanding))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Busiest != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Busiest))
 		i--
@@ -9587,6 +9592,9 @@ func (m *Deal) SizeVT() (n int) {
 	}
 	if m.Busiest != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Busiest))
+	}
+	if m.Outstanding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outstanding))
 	}
 	if m.Patient {
 		n += 3
@@ -23875,6 +23883,25 @@ func (m *Deal) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Busiest |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outstanding", wireType)
+			}
+			m.Outstanding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outstanding |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -41454,6 +41481,25 @@ func (m *Deal) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Busiest |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outstanding", wireType)
+			}
+			m.Outstanding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outstanding |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

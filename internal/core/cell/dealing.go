@@ -71,9 +71,10 @@ func (c *Cell) repeatDeal(deal *wire.Deal, times int) {
 	if times <= 0 {
 		return
 	}
-	again := &wire.Deal{Heirs: deal.Heirs, Abridged: deal.Abridged, Patient: deal.Patient, Window: deal.Window, Vicinities: deal.Vicinities}
+	// The first has been encoded.
+	deal.First, deal.Busiest = nil, 0
 	for ; times > 0 && c.deals < maxDeals; times-- {
-		c.submit(&wire.Command{Deal: again})
+		c.submit(&wire.Command{Deal: deal})
 	}
 }
 

@@ -102,6 +102,7 @@ func (c *Cell) keepPace(deal *wire.Deal, expiries []*wire.SessionRound, due int)
 	uptake := c.state.Uptake()
 	window, excused := p.window(c.now, uptake.Written+uptake.Lying), uptake.Earlier+uptake.Lying
 	deal.Window = uint32(excused + window)
+	deal.Outstanding = uint32(c.state.Outstanding())
 	if len(expiries) > 0 {
 		deal.Busiest = uint32(p.first / busyShare)
 	}
@@ -109,7 +110,7 @@ func (c *Cell) keepPace(deal *wire.Deal, expiries []*wire.SessionRound, due int)
 		c.weighByUptake(deal.Heirs, uptake.WrittenAt)
 	}
 	unsettled, orphans := c.state.Backlog()
-	reached := window + c.state.Awaited(sessionsOf(expiries)) + len(deal.First)
+	reached := window + max(c.state.Unwritten()-excused, 0) + c.state.Awaited(sessionsOf(expiries)) + len(deal.First)
 	if len(expiries) > 0 || orphans > p.orphans {
 		// These deals may only settle.
 		reached += max(max(due, unsettled)-lease.LargeBurst, 0)

@@ -49,6 +49,7 @@ func (s *State) termsOf(named *wire.Deal) *terms {
 		return t
 	}
 	if t.window = int(named.Window); t.window > 0 {
+		t.window += max(int(named.Outstanding)-s.Outstanding(), 0)
 		t.unwrittenAt = map[string]*int{}
 		for _, c := range s.attached {
 			if t.unwrittenAt[c.Controller.Site] == nil {

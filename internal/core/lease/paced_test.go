@@ -192,3 +192,16 @@ func TestHeirsAreFilledByTheirWeights(t *testing.T) {
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: named})
 	require.InDelta(t, 300, c.held(2), 8)
 }
+
+func TestAWindowGrowsByTheWritesThatOvertakeItsDeal(t *testing.T) {
+	c := newCell(t)
+	c.fill(1000, 0)
+	c.ok(standBy(2, 1000))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: paced(200, 2)})
+	next := paced(200, 2)
+	next.Outstanding = uint32(c.Outstanding())
+	c.takeUp(2, 150)
+	c.command(&wire.Command{Deal: next})
+	c.command(&wire.Command{Deal: next})
+	require.Equal(t, 350, c.Unwritten())
+}

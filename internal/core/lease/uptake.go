@@ -32,6 +32,12 @@ func (s *State) Unwritten() (records int) {
 	return records
 }
 
+// Outstanding counts the records that are undealt or unwritten.
+func (s *State) Outstanding() int {
+	unsettled, orphans := s.Backlog()
+	return unsettled + orphans + s.Unwritten()
+}
+
 // holdsBack reports whether a deal may be waiting for heirs to take up what they have got.
 func (s *State) holdsBack() bool {
 	unsettled, orphans := s.Backlog()
