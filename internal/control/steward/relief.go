@@ -14,8 +14,8 @@ import (
 // until the group has stayed put for as long. So machines that take turns at being slow cannot keep it moving.
 const firstRest, longestRest = 15 * time.Second, 16 * time.Minute
 
-// restedAfter is how long a parent must have had no voter to move before it counts as at rest.
-const restedAfter = 30 * time.Second
+// A parent is stirred while one in stirredBy of its groups, and at least two, need quicker machines. It is at rest restedAfter that.
+const stirredBy, restedAfter = 5, 30 * time.Second
 
 // relief is a group's last move to quicker machines.
 type relief struct {
@@ -25,9 +25,6 @@ type relief struct {
 
 // learn gives the planner the surveys. A site's own recent word of its room comes before theirs.
 func (r *repairer) learn(v *view) {
-	if r.stirredAt.IsZero() || v.disturbed {
-		r.stirredAt = v.now
-	}
 	for _, survey := range v.surveys {
 		for _, site := range survey.Sites {
 			if site.Room != nil && !r.scout.answers(v.now, site.Name) {
@@ -53,6 +50,20 @@ func (r *repairer) relieved(v *view, quorum *wire.Quorum) ([]string, float64) {
 	})
 }
 
+// gains says what each group has to gain from quicker machines.
+func (r *repairer) gains(v *view, led []*wire.Quorum) map[*wire.Quorum]float64 {
+	gains := map[*wire.Quorum]float64{}
+	for _, quorum := range led {
+		if _, gain := r.relieved(v, quorum); gain > 0 {
+			gains[quorum] = gain
+		}
+	}
+	if r.stirredAt.IsZero() || v.disturbed || len(gains) >= max(2, len(led)/stirredBy) {
+		r.stirredAt = v.now
+	}
+	return gains
+}
+
 func (r *repairer) restLeft(now time.Time, id group.ID) time.Duration {
 	return r.reliefs[id].at.Add(r.reliefs[id].rest).Sub(now)
 }
@@ -63,7 +74,6 @@ func (r *repairer) holdsBack(v *view, id group.ID) bool {
 }
 
 func (r *repairer) noteRelief(now time.Time, id group.ID) {
-	r.stirredAt = now
 	last := r.reliefs[id]
 	if now.Sub(last.at) > last.rest+longestRest {
 		last.rest = 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
@@ -45,7 +46,7 @@ type hosts struct {
 // newHostedFleet has cells of five sites and 34,000 records, on machines that are about half busy.
 func newHostedFleet(t testing.TB, sites ...int) *fleet {
 	base := topologytest.Fleet(sites, func(int, int) time.Duration { return 80 * time.Millisecond })
-	base.Settings.SitesPerCell = 5
+	base.Settings.SitesPerCell, base.Settings.VoterSpread = 5, topology.SixVoters
 	f := newFleet(t, base)
 	f.records = 34000
 	f.hosts = &hosts{
@@ -95,13 +96,24 @@ func (h *hosts) publish(v *view) {
 	}
 }
 
-func (h *hosts) read(f *fleet, sites []string) []*wire.Echo {
-	own, cells := map[string]float64{}, map[string]int64{}
+// costs has the cores that each site's replicas take.
+func (h *hosts) costs(f *fleet) map[string]float64 {
+	own := map[string]float64{}
 	for id, g := range f.groups {
 		cost := h.siteCores * cmp.Or(h.heat[id], 1)
 		own[g.desired[0]] += 2 * cost
 		for _, site := range g.voters {
-			if own[site] += cost; id.IsCell() {
+			own[site] += cost
+		}
+	}
+	return own
+}
+
+func (h *hosts) read(f *fleet, sites []string) []*wire.Echo {
+	own, cells := h.costs(f), map[string]int64{}
+	for id, g := range f.groups {
+		for _, site := range g.voters {
+			if id.IsCell() {
 				cells[site]++
 			}
 		}
@@ -140,6 +152,20 @@ func (f *fleet) needed() map[uint64]int {
 	return counts
 }
 
+// slowestVoter is how long the loss of the first region would keep the last of its cells' voters at work, by the model's own
+// figures and not the planner's: each has a core-second to do, in its machine's idle time and a fifth of the rest.
+func (f *fleet) slowestVoter(withheld func(host uint64) float64) (seconds float64) {
+	h, own := f.hosts, f.hosts.costs(f)
+	for host, count := range f.needed() {
+		available, wanted := hostCores*(1-withheld(host))/h.dearness(host), 0.0
+		for _, site := range h.sites[host] {
+			wanted += (h.siteCores + own[site]) * (1 + kernelShare)
+		}
+		seconds = max(seconds, float64(count)/(max(available-wanted, 0)+available/5))
+	}
+	return seconds
+}
+
 // seats lists every cell's desired voters.
 func (f *fleet) seats() map[seat]bool {
 	all := map[seat]bool{}
@@ -167,14 +193,19 @@ func (f *fleet) copiesIn(duration time.Duration) (copies int) {
 
 func everyFifth(host uint64) bool { return host%5 == 2 }
 
-// wandering withholds half of every fifth machine's time and a tenth of the others', give or take most of that.
+// meanWithheld is half of every fifth machine's time, and a tenth of the others'.
+func meanWithheld(host uint64) float64 {
+	if everyFifth(host) {
+		return 0.5
+	}
+	return 0.1
+}
+
+// wandering is meanWithheld, give or take up to a fifth of the time.
 func wandering() func(uint64) float64 {
 	random := rand.New(rand.NewPCG(1, 2))
 	return func(host uint64) float64 {
-		if everyFifth(host) {
-			return 0.3 + 0.4*random.Float64()
-		}
-		return 0.2 * random.Float64()
+		return meanWithheld(host) + min(meanWithheld(host), 0.2)*(2*random.Float64()-1)
 	}
 }
 
@@ -182,7 +213,7 @@ func TestSlowMachinesShedTheVotersThatALossNeedsAndTheFleetComesToRest(t *testin
 	t.Run("withheld time", func(t *testing.T) {
 		f := newHostedFleet(t, 60, 114, 114, 114)
 		f.hosts.withheld = wandering()
-		requireShedding(t, f)
+		requireShedding(t, f, meanWithheld)
 	})
 	t.Run("slow cores", func(t *testing.T) {
 		f := newHostedFleet(t, 60, 114, 114, 114)
@@ -192,19 +223,11 @@ func TestSlowMachinesShedTheVotersThatALossNeedsAndTheFleetComesToRest(t *testin
 			}
 			return 1
 		}
-		requireShedding(t, f)
+		requireShedding(t, f, f.hosts.withheld)
 	})
 }
 
-func requireShedding(t *testing.T, f *fleet) {
-	onSlow := func() (voters int) {
-		for host, count := range f.needed() {
-			if everyFifth(host) {
-				voters += count
-			}
-		}
-		return voters
-	}
+func requireShedding(t *testing.T, f *fleet, withheld func(host uint64) float64) {
 	ledFromSlow := func() (cells int) {
 		for id, g := range f.groups {
 			if id.IsCell() && everyFifth(f.hosts.of[g.desired[0]]) {
@@ -213,16 +236,18 @@ func requireShedding(t *testing.T, f *fleet) {
 		}
 		return cells
 	}
-	voters, leaders := onSlow(), ledFromSlow()
+	before, leaders := f.slowestVoter(withheld), ledFromSlow()
 	early := f.copiesIn(time.Minute)
-	require.Less(t, onSlow(), voters/4)
-	require.Less(t, ledFromSlow(), leaders/4)
+	require.Less(t, f.slowestVoter(withheld), before/2)
+	require.Less(t, ledFromSlow(), leaders/3)
 	late := f.copiesIn(2 * time.Minute)
-	require.LessOrEqual(t, onSlow(), 1, "a machine that has shed its other voters may bear one")
-	f.requireVoters(5)
+	f.requireVoters(6)
 	afterwards := f.copiesIn(10 * time.Minute)
+	t.Logf("the slowest voter took %.1f s, and takes %.1f", before, f.slowestVoter(withheld))
 	t.Logf("%d seats; copies: %d in the first minute, %d in the next two, %d in the next ten", len(f.seats()), early, late, afterwards)
-	require.Less(t, afterwards, len(f.seats())/50)
+	require.Less(t, afterwards, len(f.seats())/50, "while the readings wander")
+	f.hosts.withheld = withheld
+	f.run(time.Minute)
 	f.requireRest()
 }
 

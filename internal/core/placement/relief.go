@@ -17,8 +17,8 @@ const (
 	neededFactor = 1.3
 	// Among many voters, some are always just short of those factors. Groups that have come to rest need this much more.
 	restedFactor = 1.4
-	// Two voters of a region change ranks, which copies nothing, if their machines' paces differ by this factor.
-	rankFactor = 1.5
+	// A machine is clearly quicker than another if its pace is so many times as high.
+	quickerFactor = 1.5
 
 	// Keys may fill these shares of a site's memory for them: after a healthy group's move, and after a repair that
 	// has no better site. Above the second, replicas leave if they fill the third.
@@ -102,7 +102,13 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, 
 		} else if most = min(saved/(margin*factor), saved-worthSeconds*s.weight()); most <= 0 || saved <= gain {
 			continue
 		}
-		if site, cost := p.bestSite(id, voters, i, s, most, usable); site != "" && saved-cost > gain {
+		fit := usable
+		if !needed && !math.IsInf(most, 1) {
+			// It would add little to the sum on any machine that others have left, but its writes would be as late there.
+			least := margin * worthFactor * w.machines[voters[i]].pace(0)
+			fit = func(site string) bool { return w.machines[site].pace(s.cores) >= least && usable(site) }
+		}
+		if site, cost := p.bestSite(id, voters, i, s, most, fit); site != "" && saved-cost > gain {
 			at, to, gain = i, site, saved-cost
 		}
 	}
@@ -140,7 +146,7 @@ func (w *waits) reranked(voters []string, margin float64) []string {
 	next := slices.Clone(voters)
 	for i := 1; i < len(next); i++ {
 		first, second := w.machines[next[i-1]], w.machines[next[i]]
-		if first != nil && second != nil && w.fleet.RegionOf(next[i-1]) == w.fleet.RegionOf(next[i]) && second.pace(0) > margin*rankFactor*first.pace(0) {
+		if first != nil && second != nil && w.fleet.RegionOf(next[i-1]) == w.fleet.RegionOf(next[i]) && second.pace(0) > margin*quickerFactor*first.pace(0) {
 			next[i-1], next[i] = next[i], next[i-1]
 		}
 	}
