@@ -65,9 +65,9 @@ func TestVirtualLatenessStartsLittleWorkAndHidesNoDeath(t *testing.T) {
 				// Beyond these, the known issue below takes the fleet past the target.
 				if late <= 2*lateBy {
 					assert.Less(t, work, mostMessages)
+					assert.Less(t, messages, mostMessages)
 				}
 				if late <= lateBy {
-					assert.Less(t, messages, mostMessages)
 					assert.Less(t, oneNodesRenewals, mostMessages)
 				}
 			})

@@ -77,7 +77,10 @@ func (d *Detector) Scaled(usual time.Duration) time.Duration {
 }
 
 // Tick takes the time since the last tick. A pause counts as two periods, so that a replica does not blame its peers for it.
-func (d *Detector) Tick(elapsed time.Duration) { d.ran += min(elapsed, 2*d.Scaled(Period)) }
+func (d *Detector) Tick(elapsed time.Duration) {
+	d.ran += min(elapsed, 2*d.Scaled(Period))
+	d.noteSlowLeader()
+}
 
 // Ran is how long the replica has been running, pauses aside.
 func (d *Detector) Ran() time.Duration { return d.ran }

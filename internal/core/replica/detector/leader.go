@@ -12,6 +12,9 @@ type leader struct {
 	heardAt time.Duration
 	// gone says that its machine has refused a connection since.
 	gone bool
+	// slow says that it has said that it is, or has seemed so, since some time.
+	slow      bool
+	slowSince time.Duration
 	// patience comes from its silences that have ended.
 	patience patience.Patience
 }
@@ -94,10 +97,30 @@ func (d *Detector) LeaderStarved() bool {
 	return p != nil && p.Heartbeat.Starved && !d.leads
 }
 
-// LeaderSlow reports whether the leader has said that it is, or seems so. Its followers then do not rest, so that their round trips are known.
-func (d *Detector) LeaderSlow() bool {
+// noteSlowLeader follows whether the leader has said that it is slow, or seems so.
+func (d *Detector) noteSlowLeader() {
+	l := &d.leader
+	if p := d.peer(l.site); p == nil || !p.Heartbeat.Slow && p.RoundTrip() <= SlowCommit {
+		l.slow = false
+	} else if !l.slow {
+		l.slow, l.slowSince = true, d.now
+	}
+}
+
+// Measuring reports whether followers should not rest, since one of them may have to replace a slow leader. They measure their round
+// trips once as that begins, and then at their usual pace: if all are late, more heartbeats would show nothing. Only many show loss.
+func (d *Detector) Measuring() bool {
 	p := d.peer(d.leader.site)
-	return p != nil && (p.Heartbeat.Slow || p.RoundTrip() > SlowCommit)
+	if p == nil || !d.leader.slow {
+		return false
+	}
+	return d.now-d.leader.slowSince < measureFor || p.Heartbeat.Lossy || p.loss.gaps() > 0 || p.Heartbeat.Gaps > 0
+}
+
+// measured reports whether a follower that rests has been measured since the leader became slow.
+func (p *Peer) measured() bool {
+	d := p.detector
+	return d.leader.slow && !d.leads && p.Heartbeat.Content && p.echo.sentAt >= d.leader.slowSince
 }
 
 // LeaderGaveUp reports whether the leader has said that it has no majority. A starved one

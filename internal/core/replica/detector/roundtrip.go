@@ -25,10 +25,15 @@ func (e *echo) take(now time.Duration, heartbeat *wire.Heartbeat) {
 }
 
 // RoundTrip is what an exchange with the peer takes, with the repeats that loss calls for. It grows while no echo
-// comes, so it is too long for a peer that rests, and never too short.
+// comes, so it is too long for a peer that rests, unless that has been measured since the leader became slow.
 func (p *Peer) RoundTrip() time.Duration {
 	repeats := time.Duration(p.loss.gaps()+min(p.Heartbeat.Gaps, lossWindow)) * gapCost
-	return max(p.echo.roundTrip, p.detector.now-p.echo.sentAt-HeardFor) + repeats
+	usualAge := HeardFor
+	if p.measured() {
+		// Each of the two may rest once.
+		usualAge += 2 * RestPeriod
+	}
+	return max(p.echo.roundTrip, p.detector.now-p.echo.sentAt-usualAge) + repeats
 }
 
 // CommitTime is how long the quickest majority would take to save an entry of this replica's, without a peer if one is given.

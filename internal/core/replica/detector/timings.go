@@ -45,6 +45,8 @@ const (
 
 	// A commit that takes longer than this is slow.
 	SlowCommit = 500 * time.Millisecond
+	// Followers stop resting for this long when their leader turns slow.
+	measureFor = 3 * Period
 	// Each gap in a link's recent heartbeats adds this to its round trip. Those of one blip depose nobody.
 	gapCost = 150 * time.Millisecond
 

@@ -14,6 +14,7 @@ const standIns = 3
 // peer is what a node knows of another. Suspicion is private and only steers traffic: it never
 // decides what an answer covers.
 type peer struct {
+	timed timedCall
 	clock clock.Peer
 	// overdue is when the oldest unanswered message makes the peer suspect.
 	overdue          clock.Time
