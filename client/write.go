@@ -210,6 +210,9 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 	if !w.Inherited && s.pipeline.Full(size) {
 		return errBacklog
 	}
+	if batch[0].Lease.writes.Next() > 1 && s.pipeline.Overloaded(w.Home, now) {
+		return errOverloaded
+	}
 	for _, m := range batch {
 		m.Lease.writeTurn = w.turn
 		w.Places = append(w.Places, pipeline.Place[request]{Chain: &m.Lease.writes})

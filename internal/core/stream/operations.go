@@ -215,7 +215,7 @@ func (c *Caller) complete(op *Operation, result *wire.Result, err error) {
 	c.unblock(op)
 	op.ended, op.result, op.err, op.Credit = true, result, err, leastCredit
 	if g := c.byID[op.cell]; g != nil {
-		op.Credit = max(op.Credit, 2*g.stream.window/max(g.queue.flowsWaiting, 1))
+		op.Credit = max(op.Credit, 2*g.stream.usableWindow()/max(g.queue.flowsWaiting, 1))
 		op.Beat = g.stream.sessionsBeat(c.now)
 	}
 	if list := &c.callbacks; list.last == nil {

@@ -32,6 +32,15 @@ func (r *ramp) begin() { r.limit = leastRamp }
 
 func (r *ramp) allows(inFlight int) bool { return r.limit == 0 || inFlight < r.limit }
 
+// usableWindow is what the stream may have in flight. Its sessions' credit follows it, so that a backlog waits in their own
+// processes, where a write that is refused has cost the node nothing.
+func (s *stream) usableWindow() int {
+	if s.ramp.limit > 0 {
+		return min(s.window, s.ramp.limit)
+	}
+	return s.window
+}
+
 // measure notes how long an answer has taken.
 func (r *ramp) measure(sentAt, now time.Time) {
 	took := now.Sub(sentAt)

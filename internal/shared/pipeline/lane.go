@@ -32,6 +32,7 @@ type lane[T any] struct {
 	// standing is what waited when the oldest had first waited for standingWait, or zero.
 	standing   int
 	overloaded bool
+	refusedAt  time.Time
 	// weight is that of the routine writes in flight, and burst that of the other operations.
 	weight, burst, credit int
 	// messages runs from the oldest that is unanswered, whose number is oldest. Open counts the unanswered.
@@ -122,6 +123,9 @@ func (l *lane[T]) judge(now time.Time, overflowed bool) {
 	}
 	l.standing = cmp.Or(l.standing, l.waitingWeight)
 	l.overloaded = l.overloaded || l.waitingWeight > l.standing+burstCredit || overflowed && l.waitingWeight > l.credit
+	// A slow lane takes too long to gather that much. Its writes would each wait for most of their time, and then be refused.
+	outgrown := l.waitingWeight > 2*l.standing && l.waitingWeight > l.credit
+	l.overloaded = l.overloaded || outgrown && now.Sub(l.waiting[0].submittedAt) > limits.RequestTimeout/2
 }
 
 // sheds reports whether the oldest waiting operation should be refused. An overloaded lane keeps its
@@ -132,6 +136,16 @@ func (l *lane[T]) sheds(o *Operation[T], now time.Time) bool {
 	}
 	return l.overloaded && o.routine() && now.Sub(o.submittedAt) > standingWait ||
 		l.waitingWeight > l.credit && limits.Hopeless(o.submittedAt, o.Deadline, now)
+}
+
+// refuses reports whether a routine write would only wait to be shed. One answer may empty a backlog so short, which
+// does not end the overload.
+func (l *lane[T]) refuses(now time.Time) bool {
+	if l.waitingWeight <= l.credit || !l.overloaded && now.Sub(l.refusedAt) > standingWait {
+		return false
+	}
+	l.refusedAt = now
+	return true
 }
 
 // dueAt is when the lane's operations should leave, if it has credit for them.

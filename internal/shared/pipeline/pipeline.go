@@ -110,6 +110,12 @@ func (p *Pipeline[T]) Full(bytes int) bool {
 	return full
 }
 
+// Overloaded reports whether a routine write of a home should be refused at once, since it could not be served in time.
+func (p *Pipeline[T]) Overloaded(home string, now time.Time) bool {
+	l := p.lanes[home]
+	return l != nil && l.refuses(now)
+}
+
 // count adds an operation to the unfinished ones, or with a sign of -1 takes it away.
 func (p *Pipeline[T]) count(o *Operation[T], sign int) {
 	if !o.Inherited {
