@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/kestrel/internal/core/order"
 	"example.com/kestrel/internal/core/strain"
 	"example.com/kestrel/internal/process/threads"
 )
@@ -17,6 +18,8 @@ func exportStrain(registry prometheus.Registerer) {
 		func(r strain.Reading) float64 { return r.Lateness.Seconds() })
 	gauge("kestrel_work_wait_longest_seconds", "About the longest such wait, or zero after 2 s with none over 25 ms.",
 		func(r strain.Reading) float64 { return r.Longest.Seconds() })
+	gauge("kestrel_load_level", "How much the node leaves for chores such as repair: 0 is all, 1 a full machine, 2 work that waits, and 3 a failover.",
+		func(r strain.Reading) float64 { return float64(order.LoadOf(r)) })
 	gauge("kestrel_machine_busy_ratio", "The share of the last second in which the node's cores worked, or were withheld by a hypervisor.",
 		func(r strain.Reading) float64 { return r.Used })
 }

@@ -9,8 +9,8 @@ import (
 )
 
 type chain struct {
-	next    *chain
-	payload [7]*byte
+	next *chain
+	_    [7]*byte
 }
 
 var garbage []byte
