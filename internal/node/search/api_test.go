@@ -249,3 +249,34 @@ func TestADateThatSuggestsAFreezeEndsTheTrustInNearClocks(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, trusts(0), "the node's own has")
 }
+
+func TestAStallRefusesQueriesOnlyIfManyWait(t *testing.T) {
+	refusedOf := func(askers int) (refused int) {
+		s, ctx := start(t)
+		stalled, resume, outcomes := make(chan struct{}), make(chan struct{}), make(chan error)
+		s.post(func(clock.Time) {
+			close(stalled)
+			<-resume
+		})
+		<-stalled
+		s.modestRate, s.rations = newFairRate(1000, 1000), newFairRate(1000, 1000)
+		for range askers {
+			go func() {
+				_, _, err := s.search(ctx, &kestrelv1.SearchRequest{})
+				outcomes <- err
+			}()
+		}
+		require.Eventually(t, func() bool { return len(s.queries) == askers }, time.Minute, time.Millisecond)
+		time.Sleep(gossip.Deadline + 50*time.Millisecond)
+		close(resume)
+		for range askers {
+			if err := <-outcomes; err != nil {
+				require.Equal(t, errTooBusy, err)
+				refused++
+			}
+		}
+		return refused
+	}
+	require.Zero(t, refusedOf(3))
+	require.Equal(t, 9, refusedOf(mostRations+10))
+}

@@ -63,6 +63,12 @@ func (s *Service) queueFor(identity string) chan<- event {
 	return s.bulk
 }
 
+// backlogged reports whether a client's query has waited so long in a queue that it should be refused. A node that has stalled
+// for a second has a few late ones and no backlog, and serves them.
+func (s *Service) backlogged(queue chan<- event, waited time.Duration) bool {
+	return waited > gossip.Deadline && (queue == s.bulk || len(queue) > mostRations)
+}
+
 // sheds reports whether another node's request has waited too long to be served. While a flood's requests wait, only those are shed.
 func (s *Service) sheds(request *searchwire.Request, waited time.Duration) bool {
 	if !request.Bulk && len(s.bulk) > len(s.queries) {
