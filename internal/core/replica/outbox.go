@@ -24,6 +24,8 @@ type outbox struct {
 	waitsUntil time.Duration
 	// batchDelay is how long the peer's entries may wait.
 	batchDelay time.Duration
+	// spare says that the nearest quorum does without the peer.
+	spare bool
 
 	heartbeatDue             bool
 	heartbeatAt, announcedAt time.Duration
@@ -51,7 +53,7 @@ func (r *Replica) siteOf(replica uint64) string {
 
 func (r *Replica) enqueue(message *raftpb.Message) {
 	p := r.peer(r.siteOf(message.GetTo()))
-	if p == nil {
+	if p == nil || r.sparesRead(p, message) {
 		return
 	}
 	switch message.GetType() {
@@ -131,8 +133,8 @@ func (r *Replica) planBatches() {
 	}
 	r.planCatchUp(len(voters) >= needed && len(r.membership.Outgoing) == 0)
 	for _, p := range r.peers {
-		p.batchDelay = maxBatchDelay
-		if place := slices.Index(voters, p); place < needed || len(r.membership.Outgoing) > 0 {
+		p.batchDelay, p.spare = maxBatchDelay, slices.Index(voters, p) >= needed && len(r.membership.Outgoing) == 0
+		if !p.spare {
 			p.batchDelay = r.slack(r.distance(p.Site))
 		}
 	}

@@ -108,3 +108,33 @@ func TestPromisesHoldAsMachinesFillAndEmpty(t *testing.T) {
 		return assert.NoError(t, outcome.Err, "seed %d", seed)
 	})
 }
+
+func TestOnABeatAReadAsksOnlyTheNearestQuorumUntilThatFails(t *testing.T) {
+	messagesOfReads := func(crowding int) (messages int) {
+		script(t, func(s scene) {
+			leader := s.cell.leader()
+			leader.crowding = crowding
+			reader := s.newcomer(leader.name)
+			read := func(within time.Duration) {
+				var answer *wire.Answer
+				reader.readAt(leader.name, 0, key, func(a *wire.Answer) { answer = a })
+				s.await(within, "the answer", func() bool { return answer != nil })
+			}
+			s.runFor(5 * time.Second)
+			messages = -s.counts.Messages
+			for range 100 {
+				read(time.Second)
+			}
+			messages += s.counts.Messages
+
+			for _, follower := range s.at("B1", "C1", "D1", "E1") {
+				repair := s.network.split([]*site{follower}, []*site{leader})
+				read(beat.Widest + 300*time.Millisecond)
+				repair()
+				s.runFor(2 * time.Second)
+			}
+		})
+		return messages
+	}
+	require.Less(t, messagesOfReads(strain.MostCrowding), messagesOfReads(0)-100*3)
+}
