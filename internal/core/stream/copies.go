@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"example.com/kestrel/internal/shared/limits"
-	"example.com/kestrel/internal/wire"
 )
 
 // When a region is lost, each heir sends its first writes to all the surviving voters, and the new leader only orders
@@ -83,15 +82,4 @@ func (c *Caller) copiedTo(g *groupState, f *frame) (sites []string) {
 func (c *Caller) windowAllows(g *groupState, site string) bool {
 	roundTrip := c.Surroundings.RoundTrip(site)
 	return roundTrip == 0 || g.copyAll || g.copiedBytes <= PreparedBytes*(1+2*int(c.now.Sub(g.copiedSince)/roundTrip))
-}
-
-// sendCopies follows a frame that has left, so no two commands are ever copied under one sequence number.
-func (c *Caller) sendCopies(g *groupState, frame *wire.Request, command *wire.Command) {
-	if len(frame.CopiedTo) == 0 {
-		return
-	}
-	encoded := encodeFrame(&wire.Envelope{Group: uint64(g.id)}, copyField, frame, command)
-	for _, site := range frame.CopiedTo {
-		c.Network.ToReplica(site, false, encoded)
-	}
 }

@@ -1,19 +1,9 @@
 package stream
 
 import (
-	"encoding/binary"
 	"strings"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"example.com/kestrel/internal/wire"
-)
-
-// The numbers of Envelope.request, Envelope.frame_copy and Request.command.
-const (
-	requestField = 4
-	copyField    = 150
-	commandField = 3
 )
 
 // send reports whether the request may have left, directly or through the proxy via.
@@ -27,24 +17,6 @@ func (c *Caller) post(site, via string, bulk bool, envelope []byte) bool {
 		return c.Network.ToReplica(site, bulk, envelope)
 	}
 	return c.Network.ToProxy(via, bulk, wire.Encode(&wire.Proxied{Site: site, Envelope: envelope, Bulk: bulk}))
-}
-
-// encodeFrame encodes an envelope with a request in some field, which holds the command, and copies the values only once.
-func encodeFrame(envelope *wire.Envelope, field protowire.Number, request *wire.Request, command *wire.Command) []byte {
-	size := command.SizeVT()
-	whole := request.SizeVT() + protowire.SizeTag(commandField) + protowire.SizeBytes(size)
-	out := make([]byte, 0, envelope.SizeVT()+binary.MaxVarintLen64+whole)
-	out = appendMessage(out, envelope, envelope.SizeVT())
-	out = protowire.AppendVarint(protowire.AppendTag(out, field, protowire.BytesType), uint64(whole))
-	out = appendMessage(out, request, request.SizeVT())
-	out = protowire.AppendVarint(protowire.AppendTag(out, commandField, protowire.BytesType), uint64(size))
-	return appendMessage(out, command, size)
-}
-
-func appendMessage(out []byte, message interface{ MarshalToSizedBufferVT([]byte) (int, error) }, size int) []byte {
-	out = out[:len(out)+size]
-	_, _ = message.MarshalToSizedBufferVT(out) // Generated encoders do not fail.
-	return out
 }
 
 // Proxy takes a wire.Proxied: a request to pass on for another node, or the reply to one of this

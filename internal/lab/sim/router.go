@@ -85,6 +85,14 @@ func (r *router) ToReplica(to string, bulk bool, envelope []byte) bool {
 	return true
 }
 
+// Buffer implements stream.Network.
+func (*router) Buffer(length int) *[]byte { return new(make([]byte, length)) }
+
+// FrameToReplica implements stream.Network.
+func (r *router) FrameToReplica(to string, envelope *[]byte) bool {
+	return r.ToReplica(to, false, *envelope)
+}
+
 // ToProxy implements stream.Network.
 func (r *router) ToProxy(to string, bulk bool, proxied []byte) bool {
 	r.dial(to)

@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/shared/buffers"
 )
 
 const (
@@ -35,6 +36,12 @@ func lane(bulk bool) transport.Lane {
 
 func (p ports) ToReplica(site string, bulk bool, envelope []byte) bool {
 	return p.config.Network.Send(site, lane(bulk), transport.KindGroup, envelope)
+}
+
+func (ports) Buffer(length int) *[]byte { return buffers.Pool{}.Get(length) }
+
+func (p ports) FrameToReplica(site string, envelope *[]byte) bool {
+	return p.config.Network.SendPooled(site, transport.LaneRequest, transport.KindGroup, envelope)
 }
 
 func (p ports) ToProxy(site string, bulk bool, proxied []byte) bool {
