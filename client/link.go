@@ -29,8 +29,10 @@ type link struct {
 	openHeader metadata.MD
 	// wake tells the sender that there are operations, or that the link is no longer current.
 	wake chan struct{}
-	// later wakes the sender for operations that it has held back.
-	later *time.Timer
+	// later wakes the sender for operations that it has held back. Unless laterAt is zero, it does so by then or has yet to be heeded.
+	// The session's lock guards both.
+	later   *time.Timer
+	laterAt time.Time
 	// moveTo carries the addresses that a stopping node names.
 	moveTo chan []string
 	// blocked is nudged when the node says that it can get no write through, for the silent cells and for the rest.

@@ -82,7 +82,20 @@ func (s *Session) submit(o *operation, now time.Time) {
 		return
 	}
 	s.expireBy(o.Deadline)
+	if l, at := s.pipeline.link, o.HeldUntil(); l != nil && at.After(now) {
+		// The sender would only go back to sleep, and on a busy machine it would do so for most writes.
+		l.wakeBy(at)
+		return
+	}
 	s.pipeline.rouse()
+}
+
+// wakeBy makes sure that the sender looks at the operations no later than a time.
+func (l *link) wakeBy(at time.Time) {
+	if l.laterAt.IsZero() || at.Before(l.laterAt) {
+		l.laterAt = at
+		l.later.Reset(time.Until(at))
+	}
 }
 
 // end finishes an operation. A failure is unknown instead if an attempt may yet apply.
@@ -196,6 +209,7 @@ func (s *Session) takeOperations(l *link, request *kestrelv1.OperateRequest) (cu
 	if s.pipeline.link != l || l.life.Err() != nil {
 		return false
 	}
+	l.laterAt = time.Time{}
 	if !s.pipeline.Waiting() {
 		return true
 	}
@@ -209,7 +223,7 @@ func (s *Session) takeOperations(l *link, request *kestrelv1.OperateRequest) (cu
 		request.Operations = append(request.Operations, message)
 	})
 	if !again.IsZero() {
-		l.later.Reset(again.Sub(now))
+		l.wakeBy(again)
 	}
 	return true
 }

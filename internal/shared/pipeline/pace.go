@@ -68,3 +68,15 @@ func (l *lane[T]) nextBeat() time.Time {
 	}
 	return l.beat.Next(since)
 }
+
+// HeldUntil is when an operation that has just been submitted will leave, if its lane keeps to a beat and has credit.
+// Otherwise it is zero. The operation gives no reason to call Take before then.
+func (o *Operation[T]) HeldUntil() time.Time {
+	if o.lane.beat.Period == 0 {
+		return time.Time{}
+	}
+	if at, open := o.lane.dueAt(); open {
+		return at
+	}
+	return time.Time{}
+}

@@ -92,3 +92,17 @@ func TestNoNodeCanAskForMoreThanTheWidestBeat(t *testing.T) {
 	s.write("east", 2, 100)
 	require.Less(t, s.leavesAfter(), beat.Widest)
 }
+
+func TestAWriteSaysWhenItsBeatIs(t *testing.T) {
+	const in = 30 * time.Millisecond
+	s := newSession()
+	submit := func(bytes int) *operation {
+		o := &operation{Home: "east", Bytes: bytes, Deadline: s.now.Add(time.Minute), Places: []pipeline.Place[struct{}]{{Chain: s.chains["east"]}}}
+		s.Submit(o, s.now)
+		return o
+	}
+	s.follow(in, 100*time.Millisecond)
+	require.False(t, submit(100).HeldUntil().After(s.now), "a lone write")
+	require.Equal(t, s.now.Add(in), submit(100).HeldUntil())
+	require.False(t, submit(64<<10).HeldUntil().After(s.now), "a full message")
+}
