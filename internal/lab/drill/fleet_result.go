@@ -82,7 +82,7 @@ type machineFigures struct {
 // account adds the machines' figures to the result, and saves each machine's and each lost cell's.
 func (c *conductor) account(result *Result, reports map[string]played, milestones []milestone) (err error) {
 	study := timeStudy{
-		run: c.run, machines: c.weigh(result.summary, reports), cells: c.traceCells(result.summary, milestones), lostRegion: c.plan.regionName(0),
+		run: c.run, machines: c.weigh(result.summary, reports), cells: c.traceCells(result.summary, result.Rest, milestones), lostRegion: c.plan.regionName(0),
 	}
 	study.burstFrom = c.figures.BurstFrom
 	if stages := result.Breakdown; len(stages) > 0 {
@@ -134,11 +134,11 @@ type cellFigures struct {
 }
 
 // traceCells says how each lost cell failed over, with times from the fault.
-func (c *conductor) traceCells(summary *check.Summary, milestones []milestone) map[string]*cellFigures {
+func (c *conductor) traceCells(summary *check.Summary, rest *Rest, milestones []milestone) map[string]*cellFigures {
 	fault, cells := c.run.Faults[0], map[string]*cellFigures{}
 	for _, owner := range fault.Silenced {
 		cell := c.plan.cellOf[c.plan.fleet[owner].Name]
-		figures := cmp.Or(cells[cell.ID.String()], &cellFigures{Voters: cell.Voters, Heirs: map[string]check.Transfer{}})
+		figures := cmp.Or(cells[cell.ID.String()], &cellFigures{Voters: rest.votersOf(cell), Heirs: map[string]check.Transfer{}})
 		cells[cell.ID.String()] = figures
 		for heir, transfer := range summary.Transfers[owner] {
 			name := c.plan.fleet[heir].Name

@@ -8,6 +8,8 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/control/overview"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -37,16 +39,48 @@ type Rest struct {
 	Left []string `json:"left,omitempty"`
 	// Doubts counts those of the set-up and the wait, which the drill's own count leaves out.
 	Doubts int64 `json:"doubts"`
+	// Forecast is what the last status said of the first region's loss, and Voters those of that region's cells.
+	Forecast string              `json:"forecast,omitempty"`
+	Voters   map[string][]string `json:"voters,omitempty"`
 }
 
 func (r *Rest) rows() []Row {
-	switch {
-	case r == nil:
+	if r == nil {
 		return nil
-	case len(r.Left) > 0:
-		return []Row{{"Not at rest", fmt.Sprintf("after %v s and %d doubts: %s", r.Seconds, r.Doubts, strings.Join(r.Left, "; "))}}
 	}
-	return []Row{{"At rest", fmt.Sprintf("after %v s and %d doubts", r.Seconds, r.Doubts)}}
+	rows := []Row{{"At rest", fmt.Sprintf("after %v s and %d doubts", r.Seconds, r.Doubts)}}
+	if len(r.Left) > 0 {
+		rows = []Row{{"Not at rest", fmt.Sprintf("after %v s and %d doubts: %s", r.Seconds, r.Doubts, strings.Join(r.Left, "; "))}}
+	}
+	if r.Forecast != "" {
+		rows = append(rows, Row{"Forecast", r.Forecast})
+	}
+	return rows
+}
+
+// note keeps what a status says of the first region.
+func (r *Rest) note(status *kestrelv1.StatusResponse) {
+	if len(status.GetRegions()) == 0 {
+		return
+	}
+	first := status.Regions[0]
+	if forecast := first.Forecast; forecast != nil {
+		r.Forecast = fmt.Sprintf("%.1f s for the loss of %s: %s", float64(forecast.FailoverMs)/1000, first.Name, overview.Why(forecast))
+	}
+	r.Voters = map[string][]string{}
+	for _, g := range status.Groups {
+		if g.Kind == kestrelv1.GroupStatus_CELL && g.Region == first.Name {
+			r.Voters[g.Name] = g.Voters
+		}
+	}
+}
+
+// votersOf is a cell's voters when the wait ended, or else its founders.
+func (r *Rest) votersOf(cell placement.Group) []string {
+	if r == nil || r.Voters[cell.ID.String()] == nil {
+		return cell.Voters
+	}
+	return r.Voters[cell.ID.String()]
 }
 
 // awaitRest asks a node for the fleet's status until the fleet is at rest, or its traffic has run for the limit.
@@ -56,6 +90,7 @@ func awaitRest(ctx context.Context, operator *client.Client, began time.Time, li
 		asking, cancel := context.WithTimeout(ctx, limits.RequestTimeout)
 		status, err := kestrelv1.NewAdminClient(operator.Conn()).Status(asking, &kestrelv1.StatusRequest{})
 		cancel()
+		rest.note(status)
 		if rest.Left = unrest(status); err != nil {
 			rest.Left = []string{fmt.Sprintf("there is no status: %v", err)}
 		}
