@@ -12,11 +12,14 @@ import (
 // passOnAsked tells the leader of the undealt records that have been read here. If that is lost they go in their turn.
 func (c *Cell) passOnAsked() {
 	keys := c.state.TakeAsked()
+	if len(keys) == 0 {
+		return
+	}
+	unsettled, _ := c.state.Backlog()
 	switch leader := c.Leader(); {
-	case len(keys) == 0:
 	case c.Leading():
 		c.want(keys)
-	case leader != "" && c.Bursting():
+	case leader != "" && (unsettled > 0 || c.Bursting()):
 		c.Network.Send(leader, replica.PathRequest, &wire.Envelope{Group: uint64(c.Group), Wanted: keys})
 	}
 }

@@ -91,7 +91,8 @@ func (t *terms) allowance(s *State, most int) int {
 		return max(most, 0)
 	}
 	room := t.window - s.Unwritten()
-	if room < min(leastPacedDeal, t.window/2) {
+	unsettled, orphans := s.Backlog()
+	if room < min(leastPacedDeal, t.window/2, unsettled+orphans) {
 		return 0
 	}
 	return max(min(room, most), 0)

@@ -205,3 +205,17 @@ func TestAWindowGrowsByTheWritesThatOvertakeItsDeal(t *testing.T) {
 	c.command(&wire.Command{Deal: next})
 	require.Equal(t, 350, c.Unwritten())
 }
+
+func TestAWaitersGrantIsPushedFirstAndApartFromItsInheritance(t *testing.T) {
+	c := newCell(t)
+	c.fill(1000, 0)
+	waiter := c.all(standBy(2, 1000), standBy(3, 1000), acquire(3, "h/00999"))[1]
+	c.Changed()
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: paced(200, 2, 3)})
+	require.Equal(t, sessionTopic(3), c.Changed()[0])
+	page, _ := c.streamed(3, waiter.Attachment, 0)
+	require.Len(t, page.Grants, 1)
+	require.True(t, page.More)
+	page, _ = c.streamed(3, waiter.Attachment, page.Position)
+	require.Len(t, page.Grants, c.held(3)-1)
+}

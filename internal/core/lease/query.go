@@ -85,10 +85,15 @@ func (s *State) Topic(encoded []byte) string {
 	return sessionTopic(SessionID(query.GetStream().GetSession()))
 }
 
-// Changed returns the topics that have had news since the last call.
+// Changed returns the topics that have had news since the last call. Those of waiters that a deal has served come first.
 func (s *State) Changed() []string {
-	topics := slices.Sorted(maps.Keys(s.changed))
+	topics := s.served
+	for _, topic := range topics {
+		delete(s.changed, topic)
+	}
+	topics = append(topics, slices.Sorted(maps.Keys(s.changed))...)
 	clear(s.changed)
+	s.served = nil
 	return topics
 }
 
@@ -186,7 +191,9 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		if previous != nil && sameBundle(previous, r) {
 			answer.Grants[len(answer.Grants)-1].BundleFollows = true
 		}
-		if answer.More = size >= grantPageBytes || !noticesBefore(r.position); answer.More {
+		// What was asked for travels apart from a burst.
+		apart := answer.HoldsBack && previous != nil && previous.owner.acquire != 0 && r.inherited && !sameBundle(previous, r)
+		if answer.More = apart || size >= grantPageBytes || !noticesBefore(r.position); answer.More {
 			return false
 		}
 		previous = r

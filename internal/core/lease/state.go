@@ -100,7 +100,9 @@ type State struct {
 	touchedRecords touchedRecords
 	// inheritances is for TakeInherited.
 	inheritances int
-	// asked is local, and for TakeAsked.
+	// served is for Changed. It and asked are local.
+	served []string
+	// asked is for TakeAsked.
 	asked   []string
 	spare   spare
 	sizes   sizes

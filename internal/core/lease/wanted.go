@@ -130,7 +130,15 @@ func (s *State) dealWanted(named *wire.Deal, dealerOf func(*record) *dealer) (de
 			}
 		case r.undealt():
 			dealt += max(d.dealUnsettled(r), 1)
+			s.noteServed(r)
 		}
 	}
 	return dealt
+}
+
+// noteServed follows the deal of a wanted record, and has its page made before the others if it has gone to a waiter.
+func (s *State) noteServed(r *record) {
+	if r.held() && r.owner.acquire != 0 && len(s.served) < MaxAsked && !slices.Contains(s.served, r.owner.topic) {
+		s.served = append(s.served, r.owner.topic)
+	}
 }

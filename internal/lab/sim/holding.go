@@ -96,6 +96,10 @@ func (c *controller) acquire(key string, queue bool, bundle string) {
 
 // hear takes the next item of a cell's stream.
 func (c *controller) hear(cell int, grant *wire.Grant) {
+	if grant.Kind == wire.Grant_GRANTED && !slices.Contains(keys, grant.Key) {
+		// A script has made the record only for its bulk, and the model does not follow it.
+		return
+	}
 	if c.delay != nil {
 		c.delay(grant)
 		return
