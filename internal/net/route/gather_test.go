@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/strain"
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -41,9 +42,9 @@ func TestOnABeatOneFrameCarriesAllSessionsWrites(t *testing.T) {
 		require.Equal(t, 1, frames)
 		require.LessOrEqual(t, took, roomy+5*time.Millisecond)
 
-		time.Sleep(2 * time.Second)
+		time.Sleep(beat.SharedFor)
 		f.writeAtOnce(1)
-		time.Sleep(2 * time.Second)
+		time.Sleep(beat.SharedFor)
 		_, took = f.writeAtOnce(1)
 		require.Less(t, took, roomy, "a lone session has nobody to wait for")
 	})

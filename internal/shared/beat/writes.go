@@ -30,5 +30,6 @@ func Until(since, period time.Duration) time.Duration {
 }
 
 // SharedFor is how long writes keep to a beat after two of them last overlapped. A writer that awaits each
-// answer before its next write has nothing to gather, and would only be slowed.
-const SharedFor = time.Second
+// answer before its next write has nothing to gather, and would only be slowed. One that makes a few
+// writes a second overlaps only now and then, and each write that it sends off the beat costs its cell a round.
+const SharedFor = 3 * time.Second
