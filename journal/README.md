@@ -59,6 +59,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Breaking the loops that kept a full fleet collapsed](breaking-the-loops.md): lateness must start no work.
 - [Why busy heirs collapse](the-collapse.md): the loops behind the grown fleet's failure.
 - [One decision for a node](one-decision-for-a-node.md): the cure, in which a node asks its neighbours.
+- [One order of work](one-order-of-work.md): why healthy owners were evicted, the pace of chores, and refusals past capacity.
 - [A starved node on a full machine](swamped.md): what a node does with no time to spare.
 - [Asking a late node once](asking-once.md): clients that no longer multiply their calls.
 - [Shedding at the client](shedding-at-the-client.md): reads under a squeeze, and 320 nodes on eight cores.

@@ -69,3 +69,8 @@ These need a home that stays frozen while many megabytes cross, so their `move-h
 - `TestRecoveryInMidMove`, `TestAHomeThatWasMovingToARetiredCellIsServedAgain` and `TestAMoveEndsAlthoughItsDriverAndItsCallerDie`.
 
 The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing. A new one waits.
+
+## The order of work
+
+- `TestVirtualLatenessStartsLittleWorkAndHidesNoDeath` is stricter: it now also bounds the fleet's messages at 0.8 s of lateness.
+- The permit scripts' command `waits` passes a zero for `ExpectWaits`' new argument. No expected output changed.

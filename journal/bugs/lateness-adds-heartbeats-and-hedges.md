@@ -14,9 +14,13 @@ Each pair is the whole fleet, and the node where the rise was largest. They are 
 
 No write failed, and a frozen controller's records were written by their heirs after 2.9, 5.1 and 12.1 s. At 1.6 s, six more runs took 10.7 to 13.8 s.
 
-These causes were read in the code, and not confirmed by taking them out:
+Two causes are cured. Followers of a slow leader sent each other heartbeats at the full rate, and now do so for 0.6 s and then rest, unless packets are lost.
+A search asked a second node whenever the first was late, and now does not while a region's last answers have come late from two nodes. Both together gave, in one run:
 
-- Followers exchange fewer heartbeats only while their leader does not seem slow (`replica/peers.go`, `Detector.LeaderSlow`).
-- A search that has no answer after the topology's round trip asks another node (`search/gossip/call.go`).
+| Added to each round trip | All messages | Work |
+|---|---|---|
+| 0.4 s | 1.06, 1.24 | 1.02, 1.22 |
+| 0.8 s | 1.09, 1.48 | 1.00, 1.25 |
+| 1.6 s | 1.34, 1.93 | 1.12, 1.53 |
 
-Why some nodes send more of the renewals' messages from 0.8 s on, while the fleet sends fewer, was not traced.
+At 0.8 s what is left is at three nodes, two of them far voters. It is search's messages, those to voters, and at one node the answers of a sponsor. These were counted by kind, and not traced further.
