@@ -78,6 +78,10 @@ type FeedOption func(*feed)
 // first [FeedStatus], or counts as unreachable until its [FeedSynced].
 func FromNow() FeedOption { return func(f *feed) { f.request.FromNow = true } }
 
+// OwnersOnly leaves out the writes, at the cells. The snapshot and all other changes are [OwnerChanged] or [Deleted], and come as soon as
+// they are known. A batch may hold many. The cursor fits only such a feed.
+func OwnersOnly() FeedOption { return func(f *feed) { f.request.OwnersOnly = true } }
+
 // EveryStatus also yields the statuses that differ only in AsOf or CaughtUp, about two a second. It is for a consumer that passes the
 // batches on, and must judge for itself whether they are current where they arrive.
 func EveryStatus() FeedOption { return func(f *feed) { f.everyStatus = true } }

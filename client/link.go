@@ -117,6 +117,7 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 		OwnSite:    s.ownSite,
 		OwnAddress: s.ownAddress,
 		Declines:   s.controller.Declines,
+		Address:    s.controller.Address,
 		TtlMs:      uint32(s.controller.TTL.Milliseconds()),
 		Pool:       s.controller.Pool,
 		Capacity:   uint32(s.controller.Capacity),

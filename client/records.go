@@ -85,7 +85,7 @@ func checkKey(key string) error {
 
 func recordOf(r *kestrelv1.Record) Record {
 	return Record{
-		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(),
+		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(), OwnerAddress: r.GetOwnerAddress(),
 		Fence: Fence(r.GetFence()), Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(), Expiry: ExpiryOf(r.GetExpiry()),
 	}
 }

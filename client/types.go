@@ -15,6 +15,8 @@ type Record struct {
 	Version uint64
 	// Owner is name@site, or empty if nobody holds the record.
 	Owner string
+	// OwnerAddress is what the owner gave as [Controller.Address].
+	OwnerAddress string
 	// Fence is the last one granted.
 	Fence  Fence
 	Bundle string
@@ -36,6 +38,8 @@ type Location struct {
 type Controller struct {
 	// Name is what others see as the owner, and what a handoff names.
 	Name string
+	// Address is where others reach the controller, in any form, up to 256 bytes. Readers of its records and a [Router] are given it.
+	Address string
 	// TTL is how long the session may be silent before it loses its leases. Zero means the fleet's, by default 1.7 s.
 	TTL time.Duration
 	// Pool names the controllers that inherit this session's records when it dies or closes.

@@ -44,6 +44,15 @@ class PlacementTest(ClusterCase):
         rival = self.session("rival")
         self.assertRaises(kestrel.Held, kestrel.reserve, self.client, rival, host, {"cores": 1})
 
+    def test_an_owner_has_an_address(self) -> None:
+        key = f"{os.environ['KESTREL_HOME']}/addressed{os.getpid()}"
+        with kestrel.Session(self.client, "member", address="10.0.0.1:80") as session:
+            session.create(key, b"value")
+            self.assertEqual(self.client.get(key).owner_address, "10.0.0.1:80")
+            batches = self.client.feed(key, owners_only=True)
+            (change,) = next(batch for batch in batches if batch.changes).changes
+            self.assertEqual((change.record.owner_address, change.record.value), ("10.0.0.1:80", b""))
+
     def test_a_pool_is_listed(self) -> None:
         pool = f"listed{os.getpid()}"
         with kestrel.Session(self.client, "member", pool=pool) as session:

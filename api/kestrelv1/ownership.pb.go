@@ -575,7 +575,9 @@ type OpenSessionRequest struct {
 	Presence []byte `protobuf:"bytes,16,opt,name=presence,proto3" json:"presence,omitempty"`
 	// No later session will have this token. Without this promise, a CloseSession just after the session was carried here
 	// may fail with UNKNOWN, since a cell cannot tell it from a late one that would end a later session's leases.
-	SingleUse     bool `protobuf:"varint,60,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	SingleUse bool `protobuf:"varint,60,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	// Where others reach the controller, in any form, up to 256 bytes. Readers of its records get it as `owner_address`. It needs format 8.
+	Address       string `protobuf:"bytes,80,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (x *OpenSessionRequest) GetSingleUse() bool {
 		return x.SingleUse
 	}
 	return false
+}
+
+func (x *OpenSessionRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type OpenSessionResponse struct {
@@ -3294,6 +3303,8 @@ type Record struct {
 	Pool   string `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
 	// The controllers that wait, first in line first.
 	Queue []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
+	// What the owner gave as its `address`.
+	OwnerAddress string `protobuf:"bytes,80,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Unset if the record never expires.
 	Expiry        *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3384,6 +3395,13 @@ func (x *Record) GetQueue() []string {
 		return x.Queue
 	}
 	return nil
+}
+
+func (x *Record) GetOwnerAddress() string {
+	if x != nil {
+		return x.OwnerAddress
+	}
+	return ""
 }
 
 func (x *Record) GetExpiry() *Expiry {
@@ -3963,7 +3981,10 @@ type FeedRequest struct {
 	// Resumes a call with from_now, in its place: as that, but only for these homes.
 	FromNowHomes []string `protobuf:"bytes,4,rep,name=from_now_homes,json=fromNowHomes,proto3" json:"from_now_homes,omitempty"`
 	// Adds what only a restore needs: each record's heritage, and each home's region.
-	ForBackup     bool `protobuf:"varint,5,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
+	ForBackup bool `protobuf:"varint,5,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
+	// Gives only OWNER and DELETE changes, also in the snapshot, and each as soon as it is known. A batch may then hold many.
+	// The cursor fits only such a feed. It needs format 8.
+	OwnersOnly    bool `protobuf:"varint,80,opt,name=owners_only,json=ownersOnly,proto3" json:"owners_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4029,6 +4050,13 @@ func (x *FeedRequest) GetFromNowHomes() []string {
 func (x *FeedRequest) GetForBackup() bool {
 	if x != nil {
 		return x.ForBackup
+	}
+	return false
+}
+
+func (x *FeedRequest) GetOwnersOnly() bool {
+	if x != nil {
+		return x.OwnersOnly
 	}
 	return false
 }
@@ -4954,7 +4982,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xe9\x03\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\x83\x04\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4975,7 +5003,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bdeclines\x18\x0f \x01(\bR\bdeclines\x12\x1a\n" +
 	"\bpresence\x18\x10 \x01(\fR\bpresence\x12\x1d\n" +
 	"\n" +
-	"single_use\x18< \x01(\bR\tsingleUse\"\xc8\x02\n" +
+	"single_use\x18< \x01(\bR\tsingleUse\x12\x18\n" +
+	"\aaddress\x18P \x01(\tR\aaddress\"\xc8\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -5213,7 +5242,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x0ereturned_fence\x18\b \x01(\x04R\rreturnedFence\x12$\n" +
 	"\x0ebeat_period_us\x18\x0e \x01(\rR\fbeatPeriodUs\x12\x1c\n" +
 	"\n" +
-	"beat_in_us\x18\x0f \x01(\rR\bbeatInUs\"\xe4\x01\n" +
+	"beat_in_us\x18\x0f \x01(\rR\bbeatInUs\"\x89\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -5222,7 +5251,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
-	"\x05queue\x18\b \x03(\tR\x05queue\x12*\n" +
+	"\x05queue\x18\b \x03(\tR\x05queue\x12#\n" +
+	"\rowner_address\x18P \x01(\tR\fownerAddress\x12*\n" +
 	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\"=\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
@@ -5279,14 +5309,16 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04Idle\x12\f\n" +
 	"\bNOT_IDLE\x10\x00\x12\v\n" +
 	"\aUNOWNED\x10\x01\x12\r\n" +
-	"\tUNWRITTEN\x10\x02\"\xfd\x01\n" +
+	"\tUNWRITTEN\x10\x02\"\x9e\x02\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12;\n" +
 	"\x06cursor\x18\x02 \x03(\v2#.kestrel.v1.FeedRequest.CursorEntryR\x06cursor\x12\x19\n" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x12$\n" +
 	"\x0efrom_now_homes\x18\x04 \x03(\tR\ffromNowHomes\x12\x1d\n" +
 	"\n" +
-	"for_backup\x18\x05 \x01(\bR\tforBackup\x1a9\n" +
+	"for_backup\x18\x05 \x01(\bR\tforBackup\x12\x1f\n" +
+	"\vowners_only\x18P \x01(\bR\n" +
+	"ownersOnly\x1a9\n" +
 	"\vCursorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +

@@ -177,6 +177,7 @@ func TestOnlyOperatorsRebalanceAndControllersSeeOnlyTheirOwnPeers(t *testing.T) 
 		identities[tenant] = folder
 	}
 	require.NotContains(t, o.Expect(0, "radio@r0-s0", "peers", "--pool", "shared", "--identity", identities["radio"]), "billing")
+	o.Expect(4, "may not", "route", "*/billing/", "--identity", identities["radio"])
 	o.Expect(4, "may not", "rebalance", "--pool", "shared", "--identity", identities["radio"])
 	o.Expect(0, "is even", "rebalance", "--pool", "shared", "--identity", u.Files.Operator())
 	u.eventually("the audit trail has the call and its outcome", func() bool {

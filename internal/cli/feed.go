@@ -43,12 +43,16 @@ func feedCommand() *cobra.Command {
 	file := &cursorFile{output: command.OutOrStdout}
 	command.Flags().StringVar(&file.path, "cursor", "", "resume from this `file` if it exists, and keep it up to date with what has been printed")
 	fromNow := command.Flags().Bool("from-now", false, "leave out the snapshot, unless there is a cursor to resume from")
+	ownersOnly := command.Flags().Bool("owners-only", false, "print only owners, their addresses and deletions")
 	once := command.Flags().Bool("once", false, "stop once every write from before the start has been printed")
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) error {
 		if err := file.load(); err != nil {
 			return usagef("--cursor: %w", err)
 		}
 		var options []client.FeedOption
+		if *ownersOnly {
+			options = append(options, client.OwnersOnly())
+		}
 		if *fromNow && len(file.cursor) == 0 {
 			options = append(options, client.FromNow())
 		}

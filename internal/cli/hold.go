@@ -40,6 +40,7 @@ func controllerFlags(command *cobra.Command) *client.Controller {
 	flags.Lookup("name").DefValue = "HOST-PID"
 	flags.DurationVar(&controller.TTL, "ttl", 0, "how long this process may be silent before it loses its leases (default: the fleet's, usually 1.7s)")
 	flags.StringVar(&controller.Pool, "pool", "", "the pool that inherits the records when this process dies or stops")
+	flags.StringVar(&controller.Address, "address", "", "where others reach this controller, which readers of its records are told")
 	return controller
 }
 

@@ -32,6 +32,7 @@ type jsonRecord struct {
 	Version uint64       `json:"version"`
 	Owner   string       `json:"owner"`
 	Fence   client.Fence `json:"fence"`
+	Address string       `json:"owner_address,omitempty"`
 	Bundle  string       `json:"bundle,omitempty"`
 	Pool    string       `json:"pool,omitempty"`
 	Queue   []string     `json:"queue,omitempty"`
@@ -54,9 +55,9 @@ func (q quoted) String() string {
 
 // describe gives a record as JSON and as a line of text.
 func describe(r client.Record, withValue bool) (jsonRecord, quoted) {
-	object := jsonRecord{Key: r.Key, Version: r.Version, Owner: r.Owner, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Queue: r.Queue}
+	object := jsonRecord{Key: r.Key, Version: r.Version, Owner: r.Owner, Address: r.OwnerAddress, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Queue: r.Queue}
 	line := fmt.Sprintf("%s version=%d fence=%d", r.Key, r.Version, r.Fence)
-	for _, field := range [][2]string{{"owner", r.Owner}, {"pool", r.Pool}, {"bundle", r.Bundle}, {"queue", strings.Join(r.Queue, ",")}} {
+	for _, field := range [][2]string{{"owner", r.Owner}, {"address", r.OwnerAddress}, {"pool", r.Pool}, {"bundle", r.Bundle}, {"queue", strings.Join(r.Queue, ",")}} {
 		if field[1] != "" {
 			line += " " + field[0] + "=" + field[1]
 		}

@@ -216,6 +216,7 @@ func (c *connection) open(r *request) error {
 	defer s.beliefs.mu.Unlock()
 	controller := client.Controller{
 		Name: r.Name, TTL: milliseconds(r.TTLMs), Pool: r.Pool, Capacity: r.Capacity, Failback: r.Failback, Declines: r.Declines,
+		Address:   r.Address,
 		Delegates: true, Notify: s.beliefs.notice, Pulse: s.pulse.await,
 	}
 	if r.Revision > 0 {

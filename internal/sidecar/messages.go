@@ -50,6 +50,7 @@ type request struct {
 	Capacity int    `json:"capacity"`
 	Failback bool   `json:"failback"`
 	Declines bool   `json:"declines"`
+	Address  string `json:"address"`
 	PID      int    `json:"pid"`
 
 	Revision   int      `json:"revision"`
@@ -73,6 +74,7 @@ type request struct {
 
 	Cursor      client.Cursor `json:"cursor"`
 	FromNow     bool          `json:"from_now"`
+	OwnersOnly  bool          `json:"owners_only"`
 	EveryStatus bool          `json:"every_status"`
 
 	Query   query            `json:"query"`
@@ -132,13 +134,14 @@ type record struct {
 	Value   []byte   `json:"value"`
 	Version uint64   `json:"version"`
 	Owner   string   `json:"owner"`
+	Address string   `json:"owner_address,omitempty"`
 	Bundle  string   `json:"bundle"`
 	Pool    string   `json:"pool"`
 	Queue   []string `json:"queue"`
 }
 
 func recordOf(r client.Record) record {
-	return record{leaseName{r.Key, r.Fence}, notNull(r.Value), r.Version, r.Owner, r.Bundle, r.Pool, notNull(r.Queue)}
+	return record{leaseName{r.Key, r.Fence}, notNull(r.Value), r.Version, r.Owner, r.OwnerAddress, r.Bundle, r.Pool, notNull(r.Queue)}
 }
 
 func notNull[T any](items []T) []T {

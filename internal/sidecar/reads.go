@@ -14,6 +14,8 @@ var clientCalls = map[string]func(*connection, context.Context, *request) (any, 
 	"get":           (*connection).get,
 	"locate":        (*connection).locate,
 	"peers":         (*connection).peers,
+	"router":        (*connection).router,
+	"route":         (*connection).route,
 	"list":          (*connection).list,
 	"watch":         (*connection).watch,
 	"feed":          (*connection).feed,
@@ -75,6 +77,9 @@ func (c *connection) feed(ctx context.Context, r *request) (any, error) {
 	var options []client.FeedOption
 	if r.FromNow {
 		options = append(options, client.FromNow())
+	}
+	if r.OwnersOnly {
+		options = append(options, client.OwnersOnly())
 	}
 	if r.EveryStatus {
 		options = append(options, client.EveryStatus())

@@ -58,6 +58,8 @@ type Server struct {
 	// Timeout is the client's.
 	Timeout time.Duration
 	Log     *slog.Logger
+
+	routers routers
 }
 
 // Serve takes a listener from [Listen]. It returns once ctx has ended and each session has been closed in order.

@@ -1115,8 +1115,10 @@ type Controller struct {
 	Declines bool `protobuf:"varint,9,opt,name=declines,proto3" json:"declines,omitempty"`
 	// The topology gives the session's site another address, so `own_address` may be an alias such as the loopback's.
 	AddressUnlisted bool `protobuf:"varint,10,opt,name=address_unlisted,json=addressUnlisted,proto3" json:"address_unlisted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in OpenSessionRequest. From format 8.
+	Address       string `protobuf:"bytes,80,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Controller) Reset() {
@@ -1217,6 +1219,13 @@ func (x *Controller) GetAddressUnlisted() bool {
 		return x.AddressUnlisted
 	}
 	return false
+}
+
+func (x *Controller) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // Acquire creates the record and attaches the session if need be. A direct grant comes only in
@@ -3047,7 +3056,7 @@ type Query_Pool struct {
 }
 
 type Query_Feed struct {
-	// May be stale, and then waits out its time unless there are changes at once.
+	// May be stale, and then waits out its time unless there are changes at once. With owners_only it waits for news.
 	Feed *FeedQuery `protobuf:"bytes,140,opt,name=feed,proto3,oneof"`
 }
 
@@ -3273,7 +3282,9 @@ type WatchQuery struct {
 	// If set, an answer that reaches the home's last event goes on with the relabellings after this number.
 	Relabelled *uint64 `protobuf:"varint,140,opt,name=relabelled,proto3,oneof" json:"relabelled,omitempty"`
 	// If set, those are followed by the labels of every record after this key, as relabellings without a number.
-	LabelsAfter   *string `protobuf:"bytes,160,opt,name=labels_after,json=labelsAfter,proto3,oneof" json:"labels_after,omitempty"`
+	LabelsAfter *string `protobuf:"bytes,160,opt,name=labels_after,json=labelsAfter,proto3,oneof" json:"labels_after,omitempty"`
+	// Leaves out the puts. From format 8.
+	OwnersOnly    bool `protobuf:"varint,80,opt,name=owners_only,json=ownersOnly,proto3" json:"owners_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3341,6 +3352,13 @@ func (x *WatchQuery) GetLabelsAfter() string {
 		return *x.LabelsAfter
 	}
 	return ""
+}
+
+func (x *WatchQuery) GetOwnersOnly() bool {
+	if x != nil {
+		return x.OwnersOnly
+	}
+	return false
 }
 
 // FeedQuery reads the events of several homes of one cell. Answer.parts has an answer for each, or if that has more for the first few.
@@ -4208,10 +4226,11 @@ type Record struct {
 	// name@site, or empty.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The last fence granted.
-	Fence  uint64   `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
-	Bundle string   `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	Pool   string   `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
-	Queue  []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
+	Fence        uint64   `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	Bundle       string   `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Pool         string   `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
+	Queue        []string `protobuf:"bytes,8,rep,name=queue,proto3" json:"queue,omitempty"`
+	OwnerAddress string   `protobuf:"bytes,80,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Only for a feed.
 	Heritage      *Heritage `protobuf:"bytes,140,opt,name=heritage,proto3" json:"heritage,omitempty"`
 	Expiry        *Expiry   `protobuf:"bytes,400,opt,name=expiry,proto3" json:"expiry,omitempty"`
@@ -4303,6 +4322,13 @@ func (x *Record) GetQueue() []string {
 		return x.Queue
 	}
 	return nil
+}
+
+func (x *Record) GetOwnerAddress() string {
+	if x != nil {
+		return x.OwnerAddress
+	}
+	return ""
 }
 
 func (x *Record) GetHeritage() *Heritage {
@@ -6672,7 +6698,7 @@ type SavedCell struct {
 	Era uint64 `protobuf:"varint,290,opt,name=era,proto3" json:"era,omitempty"`
 	// Those of off_duty that went off it by their retirement, since format 7.
 	Retiring []string `protobuf:"bytes,171,rep,name=retiring,proto3" json:"retiring,omitempty"`
-	// The sessions that have ended since format 7 and whose records are yet to be passed on, by attachment. Their controllers have only a name and a site.
+	// The sessions that have ended since format 7 and whose records are yet to be passed on, by attachment. Their controllers have only a name, a site and an address.
 	EndedOwners   []*Claim `protobuf:"bytes,300,rep,name=ended_owners,json=endedOwners,proto3" json:"ended_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7680,7 +7706,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"negotiable\x18\t \x01(\bR\n" +
 	"negotiable\x12-\n" +
 	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiryB\x13\n" +
-	"\x11_expected_version\"\x9a\x02\n" +
+	"\x11_expected_version\"\xb4\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -7694,7 +7720,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"ownAddress\x12\x1a\n" +
 	"\bdeclines\x18\t \x01(\bR\bdeclines\x12)\n" +
 	"\x10address_unlisted\x18\n" +
-	" \x01(\bR\x0faddressUnlisted\"\xb0\x04\n" +
+	" \x01(\bR\x0faddressUnlisted\x12\x18\n" +
+	"\aaddress\x18P \x01(\tR\aaddress\"\xb0\x04\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -7911,7 +7938,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12#\n" +
-	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\"\xbf\x01\n" +
+	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\"\xe0\x01\n" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -7920,7 +7947,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"relabelled\x18\x8c\x01 \x01(\x04H\x00R\n" +
 	"relabelled\x88\x01\x01\x12'\n" +
-	"\flabels_after\x18\xa0\x01 \x01(\tH\x01R\vlabelsAfter\x88\x01\x01B\r\n" +
+	"\flabels_after\x18\xa0\x01 \x01(\tH\x01R\vlabelsAfter\x88\x01\x01\x12\x1f\n" +
+	"\vowners_only\x18P \x01(\bR\n" +
+	"ownersOnlyB\r\n" +
 	"\v_relabelledB\x0f\n" +
 	"\r_labels_after\";\n" +
 	"\tFeedQuery\x12.\n" +
@@ -8010,7 +8039,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bunserved\x18\xab\x01 \x03(\rR\bunserved\x12\x19\n" +
 	"\awanting\x18\xbe\x01 \x01(\x04R\awanting\x12\x1e\n" +
 	"\n" +
-	"holds_back\x18\xc3\x01 \x01(\bR\tholdsBack\"\x9c\x02\n" +
+	"holds_back\x18\xc3\x01 \x01(\bR\tholdsBack\"\xc1\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -8019,7 +8048,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
-	"\x05queue\x18\b \x03(\tR\x05queue\x123\n" +
+	"\x05queue\x18\b \x03(\tR\x05queue\x12#\n" +
+	"\rowner_address\x18P \x01(\tR\fownerAddress\x123\n" +
 	"\bheritage\x18\x8c\x01 \x01(\v2\x16.kestrel.wire.HeritageR\bheritage\x12-\n" +
 	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\"4\n" +
 	"\bHeritage\x12\x16\n" +

@@ -34,6 +34,7 @@ class Record:
     queue: list[str]
     bundle: str = ""
     pool: str = ""
+    owner_address: str = ""
 
 
 @dataclass(frozen=True)
@@ -137,6 +138,7 @@ def _record(fields: Message) -> Record:
         fields["queue"],
         fields["bundle"],
         fields["pool"],
+        fields.get("owner_address", ""),
     )
 
 
@@ -200,14 +202,22 @@ class Client:
                     raise
 
     def feed(
-        self, prefix: str, cursor: Mapping[str, str] | None = None, *, from_now: bool = False
+        self,
+        prefix: str,
+        cursor: Mapping[str, str] | None = None,
+        *,
+        from_now: bool = False,
+        owners_only: bool = False,
     ) -> Iterator[FeedBatch]:
         """Yield a snapshot of the records under a prefix, in any homes, and then every change to them.
 
         Homes that are in the cursor resume there, or raise Compacted if that is too late. With from_now, the
         others have an empty snapshot. The feed resumes by itself if its node is back within 14 s.
+        With owners_only it has no writes, and tells of each change of owner at once.
         """
         request = {"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}
+        if owners_only:
+            request["owners_only"] = True
         for fields in batches(self._feed, request, _FEED_PATIENCE_SECONDS, Reach(self.transport).date):
             yield FeedBatch(
                 fields["kind"],

@@ -39,17 +39,22 @@ class Session:
     """A running controller. Two threads renew it and read its events until it is closed.
 
     The ttl is how many seconds it may be silent before it loses its leases. The default is the fleet's.
+    The address is where others reach the controller, which readers of its records are told.
 
     It belongs to the process that opened it. In a forked child its leases are lost, its requests are
     refused, and closing or releasing does nothing.
     """
 
-    def __init__(self, client: Client, name: str, *, ttl: float | None = None, pool: str = "") -> None:
+    def __init__(
+        self, client: Client, name: str, *, ttl: float | None = None, pool: str = "", address: str = ""
+    ) -> None:
         self._process = os.getpid()
         self._transport = client.transport
         self._token = secrets.token_hex(16)
         ttl_ms = round((ttl or 0) * 1000)
         self._description: Message = {"name": name, "ttl_ms": ttl_ms, "pool": pool, "declines": True}
+        if address:
+            self._description["address"] = address
         self._closed = threading.Event()
         # Held while a node is asked to close the session, which it can confirm only once.
         self._closing, self._close_confirmed = threading.RLock(), False

@@ -231,6 +231,24 @@ class ControllerTest(unittest.TestCase):
             host, lease = session.place("", {"eggs": 2}, b"job")
             self.assertEqual((host.id, lease.held, lease.value), ("python-host", True, b"job"))
 
+    def test_routing(self) -> None:
+        first = sidecar.Session(self.client, self.name + "a", ttl=10, address="10.0.0.1:80")
+        second = sidecar.Session(self.client, self.name + "b", ttl=10, address="10.0.0.2:80")
+        with first, second, sidecar.Router(self.client, self.key) as router:
+            lease = first.create(self.key, b"value")
+            self.assertEqual(self.client.get(self.key).owner_address, "10.0.0.1:80")
+            batches = self.client.feed(self.key, owners_only=True)
+            (change,) = next(batch for batch in batches if batch.changes).changes
+            self.assertEqual((change.kind, change.record.value), ("OWNER", b""))
+            router.wait()
+            self.assertEqual(router.owner(self.key).address, "10.0.0.1:80")
+            lease.handoff(self.name + "b")
+            self.assertEqual(router.reroute(self.key, lease.fence).address, "10.0.0.2:80")
+            self.assertRaises(kestrel.NotFound, router.owner, self.key + "/none")
+            self.assertRaises(kestrel.Invalid, router.owner, "elsewhere/key")
+        self.assertRaises(kestrel.Refused, router.owner, self.key)
+        self.assertRaises(kestrel.Invalid, sidecar.Router, self.client, "/")
+
     def test_peers(self) -> None:
         session = self.session("a", capacity=7)
         session.wait_standby()

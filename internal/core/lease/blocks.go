@@ -13,9 +13,9 @@ import (
 // messages made for each write at each replica. Numbers are varints, and text comes after its length.
 //
 //	event: kind and flags | version | fence | key | owner | value | if labelled: bundle | pool | with a heritage: origin | holder
-//	       | with an expiry: its two times | the cause of a delete | if dated: Unix milliseconds
+//	       | with an expiry: its two times | the cause of a delete | if dated: Unix milliseconds | if it has one: the owner's address
 //
-// Only the first event of a batch is dated. Entries before format 8 leave neither dates nor expiries.
+// Only the first event of a batch is dated. Entries before format 8 leave no dates, expiries or addresses.
 const (
 	kindMask     = 0x03
 	expiryFlag   = 0x04
@@ -23,6 +23,7 @@ const (
 	joinedFlag   = 0x10
 	labelledFlag = 0x20
 	heritageFlag = 0x40
+	addressFlag  = 0x80
 	// A block ends with the first batch that takes it past this size.
 	blockBytes = 128 << 10
 )
@@ -66,7 +67,10 @@ func (e *event) appendTo(data []byte) []byte {
 	if e.atMs != 0 && !e.joined {
 		flags |= datedFlag
 	}
-	data = append(data, flags)
+	if e.address != "" {
+		flags |= addressFlag
+	}
+	data = binary.AppendUvarint(data, uint64(flags))
 	data = binary.AppendUvarint(data, e.version)
 	data = binary.AppendUvarint(data, uint64(e.fence))
 	data = appendText(data, e.key)
@@ -85,6 +89,9 @@ func (e *event) appendTo(data []byte) []byte {
 	}
 	if flags&datedFlag != 0 {
 		data = binary.AppendUvarint(data, uint64(e.atMs))
+	}
+	if e.address != "" {
+		data = appendText(data, e.address)
 	}
 	return data
 }
@@ -118,6 +125,9 @@ func ReadBlock(block replica.ChangeBlock, query *wire.WatchQuery, maxBytes int) 
 			e.atMs = int64(in.number())
 		} else if e.joined && events.len() > 0 {
 			e.atMs = events.at(events.len() - 1).atMs
+		}
+		if flags&addressFlag != 0 {
+			e.address = string(in.text())
 		}
 		events.push(e)
 	}

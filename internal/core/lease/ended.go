@@ -19,18 +19,19 @@ func (s *State) keepName(c *session) {
 		return
 	}
 	owner := claim{session: c}.save()
-	owner.Controller = &wire.Controller{Name: c.Controller.GetName(), Site: c.Controller.GetSite()}
+	owner.Controller = &wire.Controller{Name: c.Controller.GetName(), Site: c.Controller.GetSite(), Address: c.Controller.GetAddress()}
 	i, _ := slices.BinarySearchFunc(s.saved.EndedOwners, owner, compareClaims)
 	s.saved.EndedOwners = slices.Insert(s.saved.EndedOwners, i, owner)
 }
 
-// keptName is empty for a session that ended in an earlier format.
-func (s *State) keptName(owner *wire.Claim) string {
+// keptName gives a name and an address. Both are empty for a session that ended in an earlier format.
+func (s *State) keptName(owner *wire.Claim) (name, address string) {
 	i, found := slices.BinarySearchFunc(s.saved.EndedOwners, owner, compareClaims)
 	if !found {
-		return ""
+		return "", ""
 	}
-	return fullName(s.saved.EndedOwners[i].Controller)
+	kept := s.saved.EndedOwners[i].Controller
+	return fullName(kept), kept.GetAddress()
 }
 
 // forgetNames drops those of sessions that have no record left.

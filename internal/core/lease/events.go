@@ -26,6 +26,7 @@ type event struct {
 	// expired is a wire.Idle, and says that an expiry has caused a delete.
 	expired      uint8
 	key, owner   string
+	address      string
 	value        []byte
 	version      uint64
 	fence        Fence
@@ -65,7 +66,7 @@ func (log *eventLog) endBatch() { log.inBatch, log.begun = false, false }
 
 func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
-	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence, expiry: r.expiry}
+	e := event{kind: kind, key: r.key, owner: r.ownerName(), address: r.ownerAddress(), value: value, version: r.version, fence: r.fence, expiry: r.expiry}
 	if kind == wire.Event_DELETE {
 		e.expired = uint8(log.expired)
 	}
@@ -78,6 +79,9 @@ func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	}
 	if h.Revision++; kind == wire.Event_OWNER {
 		s.noteOwnerEvent(r)
+	}
+	if kind != wire.Event_PUT {
+		s.changed[ownersTopic] = struct{}{}
 	}
 	h.events.push(e)
 	log.bytes += e.size()
@@ -170,8 +174,8 @@ func eventPage(events *fifo[event], before uint64, query *wire.WatchQuery, maxBy
 		}
 		for joined := false; start < end; start++ {
 			answer.Position++
-			if e := events.at(start); strings.HasPrefix(e.key, query.Prefix) {
-				told := &wire.Event{Kind: e.kind, Revision: answer.Position, Joined: joined, Record: e.record(query.Whole), Expired: wire.Idle(e.expired)}
+			if e := events.at(start); e.wantedBy(query) {
+				told := &wire.Event{Kind: e.kind, Revision: answer.Position, Joined: joined, Record: e.record(query.Whole && !query.OwnersOnly), Expired: wire.Idle(e.expired)}
 				if query.Whole && !joined {
 					told.AtMs = e.atMs
 				}
@@ -190,8 +194,8 @@ func nextBatch(events *fifo[event], start int, query *wire.WatchQuery) (end, byt
 		if end > start && (!query.Whole || !e.joined) {
 			break
 		}
-		if strings.HasPrefix(e.key, query.Prefix) {
-			bytes += e.size() + len(e.key) + len(e.owner) + len(e.bundle) + len(e.pool)
+		if e.wantedBy(query) {
+			bytes += e.size() + len(e.key) + len(e.owner) + len(e.address) + len(e.bundle) + len(e.pool)
 			if e.heritage != nil {
 				bytes += len(e.heritage.origin)
 			}
@@ -200,8 +204,12 @@ func nextBatch(events *fifo[event], start int, query *wire.WatchQuery) (end, byt
 	return end, bytes
 }
 
+func (e *event) wantedBy(query *wire.WatchQuery) bool {
+	return (!query.OwnersOnly || e.kind != wire.Event_PUT) && strings.HasPrefix(e.key, query.Prefix)
+}
+
 func (e *event) record(whole bool) *wire.Record {
-	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence), Bundle: e.bundle, Pool: e.pool, Expiry: e.expiry.describe()}
+	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, OwnerAddress: e.address, Fence: uint64(e.fence), Bundle: e.bundle, Pool: e.pool, Expiry: e.expiry.describe()}
 	if whole && e.heritage != nil {
 		record.Heritage = e.heritage.describe()
 	}
@@ -211,7 +219,8 @@ func (e *event) record(whole bool) *wire.Record {
 // feed answers for one home after another, until the page is full.
 func (s *State) feed(query *wire.FeedQuery, maxBytes int) (answer *wire.Answer, news bool) {
 	answer = &wire.Answer{}
-	if s.FeedsWait {
+	// A failover is not over until front ends have heard of it.
+	if s.FeedsWait && !query.OwnersOnly() {
 		return answer, false
 	}
 	left := cmp.Or(maxBytes, pageBytes)

@@ -58,7 +58,7 @@ func (h heritage) describe() *wire.Heritage {
 func (r *record) completeForFeed(described *wire.Record) {
 	described.Heritage = r.labels().describe()
 	if r.owner.session != nil {
-		described.Owner = r.owner.name
+		described.Owner, described.OwnerAddress = r.owner.name, r.owner.address
 	}
 }
 

@@ -79,6 +79,9 @@ func (s *State) Topic(encoded []byte) string {
 		name, _, _ := strings.Cut(watch.Prefix, "/")
 		return homeTopic(name)
 	}
+	if query.GetFeed().OwnersOnly() {
+		return ownersTopic
+	}
 	if _, waits := query.Kind.(*wire.Query_Wanting); waits {
 		return WantingTopic
 	}
@@ -97,6 +100,9 @@ func (s *State) Changed() []string {
 	return topics
 }
 
+// ownersTopic has news whenever a record is deleted or changes owners.
+const ownersTopic = "/owners"
+
 // No home's name holds a slash, so the two kinds of topic never meet.
 func homeTopic(name string) string     { return name }
 func sessionTopic(id SessionID) string { return numberedKey("/", uint64(id)) }
@@ -108,7 +114,7 @@ func (s *State) wrongCell(name string) *wire.Answer {
 
 func (s *State) describe(r *record, withValue bool) *wire.Record {
 	described := &wire.Record{
-		Key: r.key, Version: r.version, Owner: r.listedOwner(), Fence: uint64(r.fence), Bundle: r.bundle, Pool: r.pool, Expiry: r.expiry.describe(),
+		Key: r.key, Version: r.version, Owner: r.listedOwner(), OwnerAddress: r.ownerAddress(), Fence: uint64(r.fence), Bundle: r.bundle, Pool: r.pool, Expiry: r.expiry.describe(),
 	}
 	if withValue {
 		described.Value = s.value(r)

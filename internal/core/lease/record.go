@@ -293,3 +293,14 @@ func (r *record) ownerName() string {
 	}
 	return ""
 }
+
+// ownerAddress is that of the owner that ownerName names.
+func (r *record) ownerAddress() string {
+	switch {
+	case r.held():
+		return r.owner.address
+	case r.parked != nil:
+		return r.parked.owner.GetController().GetAddress()
+	}
+	return ""
+}

@@ -348,7 +348,7 @@ func (s *State) claimant(owner *wire.Claim) *session {
 		return c
 	}
 	c := s.newSession(SessionID(owner.Session), &wire.SavedSession{Attachment: owner.Attachment})
-	c.name = s.keptName(owner)
+	c.name, c.address = s.keptName(owner)
 	c.ended, c.episode = true, s.history.endOf(c)
 	s.addEnded(c)
 	return c

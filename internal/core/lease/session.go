@@ -21,6 +21,8 @@ type session struct {
 	id SessionID
 	// name is name@site, and topic what its stream's readers wait for.
 	name, topic string
+	// address is the controller's, which unlike the rest of its description outlasts the session.
+	address string
 	// origin is the name under which records fail back to it.
 	origin string
 	// described holds the fields of a Session that seldom or never change, since every renewal asks for them.
@@ -50,7 +52,7 @@ type session struct {
 
 func (s *State) newSession(id SessionID, saved *wire.SavedSession) *session {
 	return &session{
-		SavedSession: saved, id: id, name: fullName(saved.Controller), origin: saved.Controller.Origin(), topic: sessionTopic(id),
+		SavedSession: saved, id: id, name: fullName(saved.Controller), address: saved.Controller.GetAddress(), origin: saved.Controller.Origin(), topic: sessionTopic(id),
 		described: Session{
 			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
 			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),

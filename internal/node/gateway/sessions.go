@@ -117,6 +117,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		Pool:     request.Pool,
 		Failback: request.Failback,
 		Declines: request.Declines,
+		Address:  request.Address,
 		OwnSite:  g.ownSite(request),
 	}
 	controller.OwnAddress, controller.AddressUnlisted = g.ownAddress(request, controller)
@@ -199,6 +200,8 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 		return failure.Invalid("the own node's address is %d bytes; the limit is %d", len(request.OwnAddress), maxAddressBytes)
 	case request.Capacity > 0 && request.Pool == "":
 		return failure.Invalid("a capacity needs a pool")
+	case request.Address != "" && !g.hasFormat8():
+		return g.needsFormat8("a controller's address")
 	}
 	for _, cursor := range request.Cursors {
 		if !group.ID(cursor.Cell).IsCell() || cursor.Attachment == 0 {
@@ -207,7 +210,7 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 	}
 	problems := []error{
 		limits.Name("controller name", controller.Name), limits.Name("site", controller.Site), limits.Name("pool", controller.Pool),
-		limits.Name("site", controller.OwnSite), limits.TTL(time.Duration(controller.TtlMs) * time.Millisecond),
+		limits.Address(controller.Address), limits.Name("site", controller.OwnSite), limits.TTL(time.Duration(controller.TtlMs) * time.Millisecond),
 	}
 	for _, home := range request.MovingHomes {
 		problems = append(problems, limits.Name("home", home))
@@ -230,7 +233,7 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 	case g.leaving.Err() != nil && (s == nil || !request.Parting):
 		return nil, noSession("this node is stopping")
 	case s != nil && (s.who.name != who.name || s.who.token != who.token || !sameTerms(s.controller, controller)):
-		return nil, failure.Invalid("the session is open with another name, site, TTL, pool, failback or declines")
+		return nil, failure.Invalid("the session is open with another name, site, TTL, pool, address, failback or declines")
 	case !held.open(who, attached || s != nil, request):
 		return nil, errNoConnections
 	case s != nil:

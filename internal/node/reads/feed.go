@@ -45,6 +45,7 @@ type feed struct {
 	running    sync.WaitGroup
 	began      time.Time
 	forBackup  bool
+	ownersOnly bool
 	lags       *lags
 	listing    listing
 	regions    regions
@@ -81,7 +82,7 @@ func (s *Server) Feed(request *kestrelv1.FeedRequest, stream kestrelv1.Ownership
 	who := newCaller(ctx)
 	f := &feed{
 		server: s, who: who, reader: s.readerOf(ctx, who), stream: &sharedStream{ServerStream: stream}, id: rand.Text(), end: end,
-		began: time.Now(), forBackup: request.ForBackup, lags: newLags(), homes: map[string]bool{}, joining: map[group.ID][]*fedHome{},
+		began: time.Now(), forBackup: request.ForBackup, ownersOnly: request.OwnersOnly, lags: newLags(), homes: map[string]bool{}, joining: map[group.ID][]*fedHome{},
 		beginnings: make(chan *kestrelv1.FeedBatch), opened: make(chan struct{}),
 		readsRelabelled: len(metadata.ValueFromIncomingContext(ctx, kestrelv1.RelabelledHeader)) > 0,
 	}
@@ -146,6 +147,9 @@ func (f *feed) startNewHomes(ctx context.Context) (listedAt time.Time, _ error) 
 func (f *feed) open(ctx context.Context, request *kestrelv1.FeedRequest) (_ []*fedHome, err error) {
 	if f.prefix, err = limits.CanonicalPrefix(request.Prefix); err != nil {
 		return nil, failure.OfInput(err)
+	}
+	if err := f.checkOwnersOnly(); err != nil {
+		return nil, err
 	}
 	first := limits.FirstHome(f.prefix)
 	names, _ := limits.Opens(f.prefix, first)

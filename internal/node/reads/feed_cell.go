@@ -50,7 +50,7 @@ func (f *feed) keepUp(ctx context.Context, cell group.ID) {
 	defer stop()
 	f.repeat(probing, func(ctx context.Context, began time.Time) { f.probe(ctx, cell, began) })
 	for homes := f.withJoining(cell, nil); len(homes) > 0 && ctx.Err() == nil; homes = f.withJoining(cell, homes) {
-		next := time.Now().Add(feedPeriod)
+		next := time.Now().Add(f.period())
 		var more bool
 		if homes, more = f.poll(ctx, cell, homes); !more {
 			sleep.For(ctx, time.Until(next))

@@ -54,7 +54,7 @@ func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
 	}
 	encoded, err := base64.RawURLEncoding.DecodeString(position)
 	if err != nil || h.at.UnmarshalVT(encoded) != nil || h.position() != position {
-		return nil, failure.Invalid("the cursor's position for home %q is damaged, or is of another home or prefix", name)
+		return nil, failure.Invalid("the cursor's position for home %q is damaged, or is of another home, prefix or kind of feed", name)
 	}
 	if h.at.Incarnation != f.mark {
 		return nil, failure.New(kestrelv1.Failure_COMPACTED, "the cursor of home %q is of another cluster, or of one that this one has replaced", name)
@@ -67,6 +67,10 @@ func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
 func (h *fedHome) position() string {
 	h.at.Checksum = 0
 	h.at.Checksum = crc32.ChecksumIEEE(append(wire.Encode(h.at), h.keys...))
+	if h.feed.ownersOnly {
+		// No other feed may resume here, since it would miss the writes.
+		h.at.Checksum = ^h.at.Checksum
+	}
 	return base64.RawURLEncoding.EncodeToString(wire.Encode(h.at))
 }
 
@@ -218,8 +222,8 @@ func (h *fedHome) step(ctx context.Context) (answer found, _ error) {
 }
 
 func (h *fedHome) query() *wire.WatchQuery {
-	query := &wire.WatchQuery{Prefix: h.keys, After: h.at.Revision, Whole: true}
-	if !h.at.InSnapshot {
+	query := &wire.WatchQuery{Prefix: h.keys, After: h.at.Revision, Whole: true, OwnersOnly: h.feed.ownersOnly}
+	if !h.at.InSnapshot && !h.feed.ownersOnly {
 		query.Relabelled, query.LabelsAfter = new(h.at.Relabelled), h.at.LabelsAfter
 	}
 	return query
@@ -230,15 +234,19 @@ func (h *fedHome) askEvents(ctx context.Context, maxBytes int) (found, error) {
 }
 
 func (h *fedHome) askRecords(ctx context.Context, maxBytes int) (found, error) {
-	query := listQuery(&wire.ListQuery{Prefix: h.keys, After: h.at.Settled, Values: true, ForFeed: true})
+	query := listQuery(&wire.ListQuery{Prefix: h.keys, After: h.at.Settled, Values: !h.feed.ownersOnly, ForFeed: true})
 	query.MaxBytes = uint32(maxBytes)
 	return h.feed.server.listHome(ctx, h.name, query, nil)
 }
 
 func (h *fedHome) takeRecords(answer *wire.Answer) []*kestrelv1.FeedBatch {
 	var changes []*kestrelv1.Change
+	kind := kestrelv1.Change_PUT
+	if h.feed.ownersOnly {
+		kind = kestrelv1.Change_OWNER
+	}
 	for _, record := range answer.Records {
-		changes = append(changes, &kestrelv1.Change{Kind: kestrelv1.Change_PUT, Revision: answer.Position, Record: publicRecord(record), Heritage: h.feed.heritageOf(record)})
+		changes = append(changes, &kestrelv1.Change{Kind: kind, Revision: answer.Position, Record: publicRecord(record), Heritage: h.feed.heritageOf(record)})
 	}
 	h.at.Listed, h.at.ListedAll, h.at.ListedAt = strings.Clone(answer.Next), !answer.More, answer.Position
 	if h.at.Settled == "" {
@@ -267,7 +275,25 @@ func (h *fedHome) snapshotPart(changes []*kestrelv1.Change) []*kestrelv1.FeedBat
 	return []*kestrelv1.FeedBatch{h.batch(kind, changes)}
 }
 
-func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatch) {
+func (h *fedHome) takeEvents(answer *wire.Answer) []*kestrelv1.FeedBatch {
+	take := h.takeBatches
+	if h.feed.ownersOnly {
+		take = h.takeOwners
+	}
+	batches := take(answer)
+	h.at.Revision = answer.Position
+	if answer.AllLabels {
+		h.at.LabelsAfter = nil
+	}
+	if h.told != h.at.Revision && time.Since(h.toldAt) >= progressPeriod || h.untoldRegion() != "" {
+		h.toldAt = time.Now()
+		batches = append(batches, h.batch(kestrelv1.FeedBatch_PROGRESS, nil))
+	}
+	return batches
+}
+
+// takeBatches makes a batch of each write, or change of owner.
+func (h *fedHome) takeBatches(answer *wire.Answer) (batches []*kestrelv1.FeedBatch) {
 	changes, start := h.feed.changesOf(answer.Events), 0
 	for i, e := range answer.Events {
 		end := i + 1
@@ -295,14 +321,6 @@ func (h *fedHome) takeEvents(answer *wire.Answer) (batches []*kestrelv1.FeedBatc
 			batches = append(batches, progress)
 		}
 		start = end
-	}
-	h.at.Revision = answer.Position
-	if answer.AllLabels {
-		h.at.LabelsAfter = nil
-	}
-	if h.told != h.at.Revision && time.Since(h.toldAt) >= progressPeriod || h.untoldRegion() != "" {
-		h.toldAt = time.Now()
-		batches = append(batches, h.batch(kestrelv1.FeedBatch_PROGRESS, nil))
 	}
 	return batches
 }

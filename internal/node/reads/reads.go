@@ -209,7 +209,7 @@ func (s *Server) StartGet(identity auth.Identity, connection, key string, deadli
 
 func publicRecord(r *wire.Record) *kestrelv1.Record {
 	return &kestrelv1.Record{
-		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(), Fence: r.GetFence(),
+		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(), OwnerAddress: r.GetOwnerAddress(), Fence: r.GetFence(),
 		Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(), Expiry: apiwire.PublicExpiry(r.GetExpiry()),
 	}
 }

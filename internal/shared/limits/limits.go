@@ -73,6 +73,20 @@ func Name(what, name string) error {
 	return nil
 }
 
+// AddressBytes bounds the address that a controller gives.
+const AddressBytes = 256
+
+// Address checks a controller's address, which may be empty.
+func Address(address string) error {
+	if len(address) > AddressBytes {
+		return fmt.Errorf("address is %d bytes; the limit is %d", len(address), AddressBytes)
+	}
+	if !printable(address) {
+		return errors.New("address is not UTF-8 text without control characters")
+	}
+	return nil
+}
+
 // Value checks the size of a value.
 func Value(value []byte) error {
 	if len(value) > ValueBytes {

@@ -2,6 +2,7 @@
 
 from .client import Client, Location
 from .lease import Event, EventKind, Lease, Mutation
+from .router import Route, Router
 from .session import Session
 
-__all__ = ["Client", "Event", "EventKind", "Lease", "Location", "Mutation", "Session"]
+__all__ = ["Client", "Event", "EventKind", "Lease", "Location", "Mutation", "Route", "Router", "Session"]

@@ -29,7 +29,8 @@ class Location:
 
 def _record(fields: Message) -> Record:
     value = b64decode(fields["value"])
-    rest = (fields[name] for name in ("version", "owner", "fence", "queue", "bundle", "pool"))
+    rest = [fields[name] for name in ("version", "owner", "fence", "queue", "bundle", "pool")]
+    rest.append(fields.get("owner_address", ""))
     return Record(fields["key"], value, *rest)
 
 
@@ -87,18 +88,27 @@ class Client:
         return (_change(item) for item in items)
 
     def feed(
-        self, prefix: str, cursor: Mapping[str, str] | None = None, *, from_now: bool = False
+        self,
+        prefix: str,
+        cursor: Mapping[str, str] | None = None,
+        *,
+        from_now: bool = False,
+        owners_only: bool = False,
     ) -> Iterator[FeedBatch]:
         """Yield a snapshot of the records under a prefix, in any homes, and then every change to them.
 
         Homes that are in the cursor resume there, or raise Compacted if that is too late. With from_now, the
         others have an empty snapshot. If the sidecar stops it raises Refused: feed again from the cursor.
+        With owners_only it has no writes, and tells of each change of owner at once.
         """
 
         def call(request: Message) -> Generator[list[Message], None, None]:
             return ([answer["item"]] for answer in self._answers("feed", every_status=True, **request))
 
-        for item in batches(call, {"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}, 0):
+        request = {"prefix": prefix, "cursor": dict(cursor or {}), "from_now": from_now}
+        if owners_only:
+            request["owners_only"] = True
+        for item in batches(call, request, 0):
             yield FeedBatch(
                 item["kind"].upper(),
                 item["home"],

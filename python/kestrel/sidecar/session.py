@@ -32,7 +32,7 @@ class Session:
     pool names who inherits its records, and capacity is how many of the pool's it may inherit. With
     failback it takes back what an earlier session of its name and site lost. With declines, a record that
     came unasked and was never used returns to the pool that it came from. ttl is in seconds, and by default
-    the fleet's.
+    the fleet's. address is where others reach the controller, which readers and routers are told.
 
     work runs in a thread of its own for each lease, and must return once that is not held. It runs again
     if the lease resumes, or a second after it has raised. notify gets every event in order, from one
@@ -52,6 +52,7 @@ class Session:
         capacity: int = 0,
         failback: bool = False,
         declines: bool = False,
+        address: str = "",
         work: Callable[[Lease], object] | None = None,
         notify: Callable[[Event], object] | None = None,
     ) -> None:
@@ -67,6 +68,8 @@ class Session:
             "declines": declines,
             "pid": os.getpid(),
         }
+        if address:
+            self._terms["address"] = address
         self._beliefs = Beliefs(
             work, notify, lambda lease: self._link.tell({"call": "finished", **lease._name})
         )

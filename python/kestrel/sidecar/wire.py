@@ -103,7 +103,7 @@ class Connection:
         return self._deadline.timeout() if self._deadline else None
 
     def ask(self, request: Message, unanswered: type[errors.Error]) -> Message:
-        """Make the connection's only call so far, and return its first answer."""
+        """Make a call while the connection has no other, and return its first answer."""
         line = encode({"id": 1, "clock_us": clock_us(), **request})
         try:
             self.socket.settimeout(self._time_left())

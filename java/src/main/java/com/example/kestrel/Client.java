@@ -94,6 +94,16 @@ public final class Client {
         return new Feed(socket, prefix, null, Clock.SYSTEM::micros).open(true);
     }
 
+    /** Is like {@link #feed(String, Map)}, but has no writes, and tells of each change of owner at once. */
+    public Stream<FeedBatch> feedOfOwners(String prefix, Map<String, String> cursor) {
+        return new Feed(socket, prefix, cursor, Clock.SYSTEM::micros).ownersOnly().open(false);
+    }
+
+    /** Has the sidecar keep the owners of the records under a prefix in memory. Close the router. */
+    public Router router(String prefix) {
+        return new Router(socket, prefix);
+    }
+
     /** Saves a value under a fence, for a caller with the owner's identity, and returns the new version. */
     public long put(String key, byte[] value, long fence) {
         Request request = new Request("fenced_put").with("key", key).with("value", value).with("fence", fence);

@@ -89,6 +89,11 @@ final class Connection implements AutoCloseable {
         return exchange(request.numbered(1).with("clock_us", nowMicros), unanswered, leftMillis);
     }
 
+    /** Makes a further call that changes nothing, once the last has been answered. */
+    JsonObject askAgain(Request request) {
+        return exchange(request.numbered(1), Reason.REFUSED, timeoutMillis);
+    }
+
     /** Returns the next answer of a call that changes nothing. */
     JsonObject answer() {
         return exchange(null, Reason.REFUSED, timeoutMillis);

@@ -26,6 +26,7 @@ public final class Controller {
     private int capacity;
     private boolean failback;
     private boolean declines;
+    private String address = "";
 
     /** Others see the owner as {@code name@site}. */
     public Controller(String name) {
@@ -41,6 +42,12 @@ public final class Controller {
     /** Names the controllers that inherit the session's records when it dies or closes. */
     public Controller pool(String value) {
         pool = value;
+        return this;
+    }
+
+    /** Says where others reach the controller. Readers of its records and routers are told. */
+    public Controller address(String value) {
+        address = Objects.requireNonNull(value);
         return this;
     }
 
@@ -88,8 +95,9 @@ public final class Controller {
 
     /** Returns the call that opens the session. One that is draining does not inherit. */
     Request opening(boolean inherits) {
-        return new Request("open").with("name", name).with("ttl_ms", ttl.toMillis()).with("pool", pool)
+        Request request = new Request("open").with("name", name).with("ttl_ms", ttl.toMillis()).with("pool", pool)
                 .with("capacity", inherits ? capacity : 0).with("failback", inherits && failback)
                 .with("declines", declines).with("pid", ProcessHandle.current().pid());
+        return address.isEmpty() ? request : request.with("address", address);
     }
 }

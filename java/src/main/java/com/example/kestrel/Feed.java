@@ -49,12 +49,18 @@ final class Feed {
     private long lateSinceMicros;
     private long currentUntilMicros = NEVER;
     private FeedBatch lastStatus;
+    private boolean ownersOnly;
 
     Feed(Path socket, String prefix, Map<String, String> cursor, LongSupplier micros) {
         this.socket = socket;
         this.prefix = prefix;
         this.cursor = cursor == null ? new HashMap<>() : new HashMap<>(cursor);
         this.micros = micros;
+    }
+
+    Feed ownersOnly() {
+        ownersOnly = true;
+        return this;
     }
 
     Stream<FeedBatch> open(boolean fromNow) {
@@ -75,6 +81,9 @@ final class Feed {
         lateSinceMicros = NEVER;
         Request request = new Request("feed").with("prefix", prefix).with("cursor", cursor);
         request.with("from_now", fromNow).with("every_status", true);
+        if (ownersOnly) {
+            request.with("owners_only", true);
+        }
         answer = CompletableFuture.completedFuture(connection.ask(request, Reason.REFUSED));
         connection.waitWithoutLimit();
     }

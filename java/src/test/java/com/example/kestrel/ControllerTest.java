@@ -285,6 +285,26 @@ final class ControllerTest {
     }
 
     @Test
+    void routing() {
+        Lease lease = open(controller("a").address("10.0.0.1:80")).create(key, VALUE);
+        open(controller("b").address("10.0.0.2:80"));
+        assertEquals("10.0.0.1:80", client.get(key).ownerAddress());
+        try (var batches = client.feedOfOwners(key, null)) {
+            Change first = batches.flatMap(batch -> batch.changes().stream()).findFirst().orElseThrow();
+            assertEquals(0, first.entry().value().length);
+        }
+        try (Router router = client.router(key)) {
+            router.awaitCurrent();
+            assertEquals("10.0.0.1:80", router.owner(key).address());
+            lease.handoff(name + "b");
+            assertEquals("10.0.0.2:80", router.reroute(key, lease.fence()).address());
+            assertFails(Reason.NOT_FOUND, () -> router.owner(key + "/none"));
+            assertFails(Reason.INVALID, () -> router.owner("elsewhere/key"));
+        }
+        assertFails(Reason.INVALID, () -> client.router("/"));
+    }
+
+    @Test
     void peers() {
         Session session = open(controller("a").capacity(7));
         session.awaitStandby();
