@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -42,6 +44,7 @@ type pace struct {
 	span             time.Duration
 	first, least     int
 	reviewAt, nextAt time.Duration
+	loggedAt         time.Duration
 	// lately has how many records had been taken up at the deals of the last span, and at one before.
 	lately deque.Deque[takenBy]
 	// orphans is how many there were at the last deal, and full says that its window left records over.
@@ -61,6 +64,7 @@ func (c *Cell) reviewPace(expiries []*wire.SessionRound, held int) {
 	over := c.now >= p.endsAt || c.deals == 0 && held+unsettled == 0 && (orphans == 0 || !p.full)
 	// Surveyors move room only for records that a deal has passed over.
 	if p.total > 0 && (over || c.scarce) {
+		c.logPace("the burst is no longer paced", c.state.Uptake(), 0)
 		*p, c.dealAt = pace{}, 0
 	}
 	if held == 0 || c.scarce || !c.state.Paces() {
@@ -102,6 +106,9 @@ func (c *Cell) keepPace(deal *wire.Deal, expiries []*wire.SessionRound, due int)
 	uptake := c.state.Uptake()
 	window, excused := p.window(c.now, uptake.Written+uptake.Lying), uptake.Earlier+uptake.Lying
 	deal.Window = uint32(excused + window)
+	if c.now >= max(p.loggedAt, p.beganAt)+paceLogGap {
+		c.logPace("dealing a burst", uptake, window)
+	}
 	deal.Outstanding = uint32(c.state.Outstanding())
 	if len(expiries) > 0 {
 		deal.Busiest = uint32(p.first / busyShare)
@@ -118,6 +125,20 @@ func (c *Cell) keepPace(deal *wire.Deal, expiries []*wire.SessionRound, due int)
 	p.full = orphans != p.orphans || unsettled > 0 || len(expiries) > 0 || c.state.Unwritten() > excused+p.first/2
 	p.orphans, p.nextAt = orphans, c.now+paceGap
 	return min(due, reached)
+}
+
+// logPace says how far a burst has come, and which site is furthest behind.
+func (c *Cell) logPace(message string, uptake lease.Uptake, window int) {
+	slowest, unwritten := "", 0
+	for _, site := range slices.Sorted(maps.Keys(uptake.UnwrittenAt)) {
+		if unwritten += uptake.UnwrittenAt[site]; uptake.UnwrittenAt[site] > uptake.UnwrittenAt[slowest] {
+			slowest = site
+		}
+	}
+	unsettled, orphans := c.state.Backlog()
+	c.pace.loggedAt = c.now
+	c.Logger.Info(message, "after", (c.now - c.pace.beganAt).Round(time.Millisecond), "undealt", unsettled+orphans, "unwritten", unwritten,
+		"written", uptake.Written, "window", window, "furthest_behind", slowest, "unwritten_there", uptake.UnwrittenAt[slowest])
 }
 
 // weighByUptake has each site's part of the window follow what it has written. With equal parts, the burst would end as the slowest

@@ -19,6 +19,8 @@ const (
 	// The deals of a paced burst are at least paceGap apart. First writes are counted over paceSpan and two round trips.
 	paceGap  = 25 * time.Millisecond
 	paceSpan = 500 * time.Millisecond
+	// The log says how far such a burst has come once in paceLogGap.
+	paceLogGap = 500 * time.Millisecond
 	// All of a paced burst is dealt by paceEnds after its owners fell silent, which leaves 6 s of the promised 15 for the grants' way.
 	paceEnds = 9 * time.Second
 	// A deal that could place nothing is not tried again for this long.

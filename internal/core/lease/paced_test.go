@@ -174,13 +174,14 @@ func TestGrantsLieOnceTheyAreDeliveredAndNotWritten(t *testing.T) {
 	for _, session := range []uint64{2, 3} {
 		c.ok(&wire.Operation{Session: session, Kind: &wire.Operation_Attach{Attach: &wire.Attach{Controller: controller(session), Heard: 1}}})
 	}
-	require.Equal(t, Uptake{Written: 50, WrittenAt: map[string]int{"b": 50}, Lying: c.held(2)}, c.Uptake())
+	unwritten := map[string]int{"a": c.held(2), "b": c.held(3) - 50, "c": c.held(4)}
+	require.Equal(t, Uptake{Written: 50, WrittenAt: map[string]int{"b": 50}, Lying: c.held(2), UnwrittenAt: unwritten}, c.Uptake())
 
 	c.command(&wire.Command{Deal: deal(2, 3, 4)})
 	page, _ = c.streamed(2, heir.Attachment, 0)
 	require.False(t, page.HoldsBack)
 	c.BeginUptake()
-	require.Equal(t, Uptake{WrittenAt: map[string]int{}, Earlier: 950}, c.Uptake())
+	require.Equal(t, Uptake{WrittenAt: map[string]int{}, Earlier: 950, UnwrittenAt: map[string]int{}}, c.Uptake())
 }
 
 func TestHeirsAreFilledByTheirWeights(t *testing.T) {

@@ -51,6 +51,8 @@ type Uptake struct {
 	WrittenAt map[string]int
 	// Earlier counts the unwritten records that they had before it, and Lying those of the burst that they are not going to write.
 	Earlier, Lying int
+	// UnwrittenAt has the unwritten records of the burst by site.
+	UnwrittenAt map[string]int
 }
 
 // BeginUptake starts the counts anew.
@@ -62,7 +64,7 @@ func (s *State) BeginUptake() {
 
 // Uptake sums up the attached sessions.
 func (s *State) Uptake() Uptake {
-	sum := Uptake{WrittenAt: map[string]int{}}
+	sum := Uptake{WrittenAt: map[string]int{}, UnwrittenAt: map[string]int{}}
 	for _, c := range s.attached {
 		u := c.uptake
 		if u.written > 0 {
@@ -70,7 +72,11 @@ func (s *State) Uptake() Uptake {
 			sum.WrittenAt[c.Controller.Site] += u.written
 		}
 		sum.Earlier += min(u.before, c.unwritten)
-		if fresh := c.unwritten - u.before; u.delivered && u.written*lyingShare < fresh {
+		fresh := c.unwritten - u.before
+		if fresh > 0 {
+			sum.UnwrittenAt[c.Controller.Site] += fresh
+		}
+		if u.delivered && u.written*lyingShare < fresh {
 			sum.Lying += fresh
 		}
 	}
