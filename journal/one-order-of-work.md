@@ -31,7 +31,8 @@ The drill's controllers run at a priority of -10, so while they write, a node's 
 | A session that had just come got none | It gets its node's at its first renewal |
 | A renewal through a quick neighbour took the patience back | Only the node that asked can, for 3 s |
 
-Pressed means short of time, or two of these: a machine over 70% busy, a failover, and a wait in the last 5 to 10 s.
+Pressed means short of time, or stalled twice in 5 s, or two of these: a machine over 70% busy, a failover, and a wait in the last 5 to 10 s.
+We had left out the stalls at first, taking them to make a node short. On virtual time, one that stood still for 0.25 s in every 0.5 never was, since few of its timers were due in the stalls.
 
 **The price.** A controller or site that dies while pressed is replaced later: by 0.2 s if nothing has waited, and by eight times the longest wait, up to 4.3 s. On a machine with time to spare nothing changes.
 

@@ -18,3 +18,13 @@ func TestItTakesAShortageOrTwoSignsToBePressed(t *testing.T) {
 	}
 	require.True(t, Reading{Crowding: 1}.Pressed(true))
 }
+
+func TestTwoStallsPressAProcessAndOneDoesNot(t *testing.T) {
+	var g Gauge
+	g.Woke(time.Second, 1100*time.Millisecond)
+	g.Woke(1010*time.Millisecond, 1100*time.Millisecond)
+	require.False(t, g.Read(1100*time.Millisecond).Pressed(true), "one stall has held up two timers")
+	g.Woke(3*time.Second, 3100*time.Millisecond)
+	require.True(t, g.Read(3100*time.Millisecond).Pressed(false))
+	require.False(t, g.Read(1100*time.Millisecond+stutterLasts).Stutters)
+}
