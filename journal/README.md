@@ -47,6 +47,8 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Why heirs hold no copies](warm-copies.md): the case against sending values in advance.
 - [Who stands by with which cell](standby-planning.md): dividing capacity among cells.
 - [Moving room to the cell that needs it](calling-for-room.md): a gap that does not grow with the cells.
+- [Dealing a burst as fast as heirs take it up](paced-dealing.md): slow heirs, wanted records, and heirs at the voters' sites.
+- [Near heirs](near-heirs.md): keeping a record at its owner's site or in its region.
 - [The slowest requests of a failover](slowest-requests.md): stalls of records that do not move.
 - [The last tenths of a second](last-tenths.md): where a site's failover goes beyond its floor, and the limits of the rest.
 - [The pause in a handoff](handoff.md): planned moves to far controllers.

@@ -51,7 +51,7 @@ To accept one strikes those things from all earlier grants. An owner of no pool 
 
 ## Heirs
 
-This part is a design, and is not built. It is for passing what a slow heir has not yet been shown to another.
+This part is a design, and is not built. It is for passing what a slow heir has not yet been shown to another. [A window in the cell](paced-dealing.md) was built instead.
 
 An inherited grant overwrites nothing, so its rejection is only the end of the lease, and the next deal gives the record a new fence. What is needed is proof that the first heir never believed.
 Only its library can give that. A node cannot, since the session may have moved and be reading the same stream through another.
