@@ -4,23 +4,36 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/wire"
 )
 
-// A group that has been given quicker machines rests for firstRest. Each further move doubles that, up to longestRest,
-// until the group has stayed put for as long. So machines that take turns at being slow cannot keep it moving.
-const firstRest, longestRest = 15 * time.Second, 16 * time.Minute
+const (
+	// After a change for quicker machines a group waits so long, while the measurements catch up.
+	reliefGap = 15 * time.Second
+	// It may be copied for that so many times in a row, and from then on once in a period. So machines that
+	// take turns at being slow cannot keep it moving.
+	reliefBurst, reliefPeriod = 5, 10 * time.Minute
 
-// A parent is stirred while one in stirredBy of its groups, and at least two, need quicker machines. It is at rest restedAfter that.
-const stirredBy, restedAfter = 5, 30 * time.Second
+	// A parent is stirred while one in stirredBy of its groups, and at least two, need quicker machines. It is at rest restedAfter that.
+	stirredBy, restedAfter = 5, 30 * time.Second
+)
 
-// relief is a group's last move to quicker machines.
+// relief is a group's past moves to quicker machines.
 type relief struct {
-	at   time.Time
-	rest time.Duration
+	at     time.Time
+	copies *rate.Limiter
+}
+
+func (r *repairer) reliefOf(id group.ID) *relief {
+	if r.reliefs[id] == nil {
+		r.reliefs[id] = &relief{copies: rate.NewLimiter(rate.Every(reliefPeriod), reliefBurst)}
+	}
+	return r.reliefs[id]
 }
 
 // learn gives the planner the surveys. A site's own recent word of its room comes before theirs.
@@ -39,14 +52,13 @@ func (r *repairer) learn(v *view) {
 // A voter may lag, since that is what a slow machine does. But a group that misses one is left to repair.
 func (r *repairer) relieved(v *view, quorum *wire.Quorum) ([]string, float64) {
 	id, current := group.ID(quorum.Group), quorum.Desired
-	status := v.leaders[id]
 	silent := func(site string) bool { return r.absences[seat{id, site}].silence >= heardWithin }
-	if quorum.Creating || r.restLeft(v.now, id) > 2*firstRest || !within(probe.Voters(status), current) || slices.ContainsFunc(current, silent) {
+	if quorum.Creating || !within(probe.Voters(v.leaders[id]), current) || slices.ContainsFunc(current, silent) {
 		return current, 0
 	}
-	bytes := v.bytes(id)
+	bytes, mayCopy := v.bytes(id), r.reliefOf(id).copies.TokensAt(v.now) >= 1
 	return v.planner.Relieved(id, current, v.now.Sub(r.stirredAt) > restedAfter, func(site string) bool {
-		return v.open[site] && !r.scout.doubts(v.now, site) && r.scout.hasSpace(site, bytes)
+		return mayCopy && v.open[site] && !r.scout.doubts(v.now, site) && r.scout.hasSpace(site, bytes)
 	})
 }
 
@@ -64,19 +76,14 @@ func (r *repairer) gains(v *view, led []*wire.Quorum) map[*wire.Quorum]float64 {
 	return gains
 }
 
-func (r *repairer) restLeft(now time.Time, id group.ID) time.Duration {
-	return r.reliefs[id].at.Add(r.reliefs[id].rest).Sub(now)
-}
-
-// holdsBack reports whether a group's relief must wait, for a failover or for the end of its rest.
+// holdsBack reports whether a group's relief must wait, for a failover or because it has just had some.
 func (r *repairer) holdsBack(v *view, id group.ID) bool {
-	return v.disturbed || v.leaders[id].FailingOver || r.restLeft(v.now, id) > 0
+	return v.disturbed || v.leaders[id].FailingOver || v.now.Sub(r.reliefOf(id).at) < reliefGap
 }
 
-func (r *repairer) noteRelief(now time.Time, id group.ID) {
-	last := r.reliefs[id]
-	if now.Sub(last.at) > last.rest+longestRest {
-		last.rest = 0
+func (r *repairer) noteRelief(now time.Time, quorum *wire.Quorum, desired []string) {
+	relief := r.reliefOf(group.ID(quorum.Group))
+	if relief.at = now; !sameSites(desired, quorum.Desired) {
+		relief.copies.AllowN(now, 1)
 	}
-	r.reliefs[id] = relief{now, min(max(2*last.rest, firstRest), longestRest)}
 }

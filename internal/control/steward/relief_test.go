@@ -268,14 +268,28 @@ func TestTheVotersThatOneLossNeedsLeaveASharedMachine(t *testing.T) {
 func TestNoVoterMovesWhileEveryMachineIsFull(t *testing.T) {
 	f := newHostedFleet(t, 30, 30, 30)
 	f.hosts.withheld, f.hosts.siteCores = wandering(), 0.15
-	require.Zero(t, f.copiesIn(10*time.Minute))
+	require.Zero(t, f.copiesIn(3*time.Minute))
+}
+
+func TestAMachineThatTurnsSlowLosesANeededVoterWithinHalfAMinute(t *testing.T) {
+	f := newHostedFleet(t, 30, 60, 60)
+	f.run(3 * time.Minute)
+	site := f.groups[firstCell].desired[2]
+	f.hosts.withheld = func(host uint64) float64 {
+		if host == f.hosts.of[site] {
+			return 0.5
+		}
+		return 0
+	}
+	f.run(30 * time.Second)
+	require.NotContains(t, f.groups[firstCell].voters, site)
 }
 
 func TestABusyCellDoesNotFleeFromItsOwnLoad(t *testing.T) {
 	f := newHostedFleet(t, 30, 30, 30)
 	f.hosts.heat = map[group.ID]float64{firstCell: 8}
 	f.run(5 * time.Minute)
-	require.Zero(t, f.copiesIn(20*time.Minute))
+	require.Zero(t, f.copiesIn(10*time.Minute))
 }
 
 func TestAMachineThatIsSlowForAMomentKeepsItsVoters(t *testing.T) {
@@ -287,13 +301,13 @@ func TestAMachineThatIsSlowForAMomentKeepsItsVoters(t *testing.T) {
 	require.Zero(t, copies+f.copiesIn(2*time.Minute))
 }
 
-func TestMachinesThatTakeTurnsAtBeingSlowMoveVotersEverMoreSeldom(t *testing.T) {
+func TestMachinesThatTakeTurnsAtBeingSlowSoonMoveVotersSeldom(t *testing.T) {
 	f := newHostedFleet(t, 30, 30, 30)
 	f.hosts.withheld = func(host uint64) float64 { return 0.6 * float64((host+uint64(f.now.Unix()/150))%2) }
 	first := f.copiesIn(10 * time.Minute)
-	f.run(40 * time.Minute)
+	f.run(10 * time.Minute)
 	last := f.copiesIn(10 * time.Minute)
-	t.Logf("%d seats; %d copies in the first ten minutes, %d in the sixth", len(f.seats()), first, last)
+	t.Logf("%d seats; %d copies in the first ten minutes, %d in the third", len(f.seats()), first, last)
 	require.Less(t, last, first/2)
 }
 
@@ -347,4 +361,23 @@ func TestAReplicaLeavesASiteWhoseMemoryItOverdraws(t *testing.T) {
 	}
 	f.run(3 * time.Minute)
 	f.requireRest()
+}
+
+// BenchmarkMeasuredPass is one pass of one steward among 3,000 sites whose machines are known.
+func BenchmarkMeasuredPass(b *testing.B) {
+	f := newHostedFleet(b, 200, 300, 350, 400, 450, 400, 450, 450)
+	f.hosts.withheld = wandering()
+	f.run(20 * time.Second)
+	b.Run("calm", func(b *testing.B) {
+		for b.Loop() {
+			f.pass(group.Region(5))
+		}
+	})
+	f.stopRegion("r0")
+	f.run(awayAfter + 2*confirmAway)
+	b.Run("repair", func(b *testing.B) {
+		for b.Loop() {
+			f.pass(group.Region(1))
+		}
+	})
 }

@@ -12,9 +12,11 @@ import (
 const (
 	// An heir's machine works so many times as long on a record as one of its voters' does.
 	heirWork = 3.5
-	// recordWork and byteWork are those of machines with slow cores and dear packets, where a write costs the
-	// whole fleet dearWrite core-seconds in the calm. Where writes are cheaper so is a failover, down to cheapest times as much.
-	dearWrite, cheapest = 1e-3, 0.25
+	// recordWork and byteWork are those of machines with slow cores and dear packets, where an event costs the
+	// whole fleet dearEvent core-seconds in the calm. Where events are cheaper so is a failover, down to cheapest times as much.
+	dearEvent, cheapest = 540e-6, 0.25
+	// A site at rest costs as much as so many events a second.
+	siteRate = 100
 )
 
 // Resource is something that a fleet can be short of.
@@ -88,7 +90,7 @@ type loss struct {
 func newLoss(p *Planner, lost string) *loss {
 	w := p.waits
 	l := &loss{
-		Planner: p, lost: lost, scale: 1, inherited: map[string]float64{},
+		Planner: p, lost: lost, inherited: map[string]float64{},
 		freed: map[*machine]float64{}, work: map[*machine]float64{}, bytes: map[*machine]float64{},
 	}
 	shares, cores := p.Shares(maps.All(p.placed)), 0.0
@@ -100,9 +102,8 @@ func newLoss(p *Planner, lost string) *loss {
 			}
 		}
 	}
-	if rate := w.meanRate * float64(len(w.cells)); rate > 0 && cores > 0 {
-		l.scale = min(max(cores/rate/dearWrite, cheapest), 1)
-	}
+	rate := (w.meanRate+standingRate)*float64(len(w.cells)) + siteRate*float64(len(w.machines))
+	l.scale = min(max(cores/rate/dearEvent, cheapest), 1)
 	return l
 }
 

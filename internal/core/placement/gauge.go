@@ -14,7 +14,7 @@ const (
 	// A mean of use follows its meter within about so many seconds.
 	followSeconds = 24
 	// Time that a site is denied is noticed sooner and forgotten later, so that a machine which is slow now and then counts as slow.
-	noticeSeconds, forgetSeconds = 12, 90
+	noticeSeconds, forgetSeconds = 6, 90
 	// JudgedAfter is how long a site is watched before its means count.
 	JudgedAfter = 11 * time.Second
 	// A reading counts for no more than so many seconds, however long ago the last one was.
@@ -61,7 +61,8 @@ func (g *Gauge) Take(now *wire.Meters, shares float64) {
 	if now.HeldBack {
 		heldBack = 1
 	}
-	follow(&m.HeldBack, heldBack, quick, slow)
+	// That is only a sample of the moment, so it takes several.
+	follow(&m.HeldBack, heldBack, quick/2, slow)
 }
 
 // Report returns the means, which have no cores while it is too early to tell. A site

@@ -9,16 +9,14 @@ import (
 )
 
 const (
-	// A voter is copied to another machine only if what it adds to the sum falls to one part in worthFactor, and by
-	// worthSeconds for each unit of its work. Measurements wander by less, so the moves come to an end.
-	worthFactor  = 2
-	worthSeconds = 0.3
-	// A failover ends with its slowest cell, so a voter that one needs moves for less.
-	neededFactor = 1.3
+	// Every move lowers the sum: what its voter adds falls by leastFactor, and by worthSeconds for each unit of its work.
+	leastFactor, worthSeconds = 1.15, 0.3
+	// That is not worth a copy yet. A failover ends with its slowest cell, so a voter that one needs must also wait clearly less
+	// long: by quickerFactor. Any other must find a machine whose pace is worthFactor times as high. Measurements wander by less,
+	// so the moves come to an end.
+	quickerFactor, worthFactor = 1.5, 2
 	// Among many voters, some are always just short of those factors. Groups that have come to rest need this much more.
-	restedFactor = 1.4
-	// A machine is clearly quicker than another if its pace is so many times as high.
-	quickerFactor = 1.5
+	restedFactor = 1.3
 
 	// Keys may fill these shares of a site's memory for them: after a healthy group's move, and after a repair that
 	// has no better site. Above the second, replicas leave if they fill the third.
@@ -89,30 +87,36 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, 
 		if voters[i] != first[i] {
 			continue
 		}
-		saved, most, factor := 0.0, math.Inf(1), float64(worthFactor)
-		needed := s.burst > s.calm
-		if needed {
-			factor = neededFactor
-		}
-		if from := w.machines[voters[i]]; from != nil && (needed || from.short()) {
+		from, saved, most, fit := w.machines[voters[i]], 0.0, math.Inf(1), usable
+		if from != nil {
 			saved = -from.cost(s, -1)
 		}
 		if w.overdraws(id, voters[i]) {
 			saved += overdraftGain
-		} else if most = min(saved/(margin*factor), saved-worthSeconds*s.weight()); most <= 0 || saved <= gain {
-			continue
-		}
-		fit := usable
-		if !needed && !math.IsInf(most, 1) {
-			// It would add little to the sum on any machine that others have left, but its writes would be as late there.
-			least := margin * worthFactor * w.machines[voters[i]].pace(0)
-			fit = func(site string) bool { return w.machines[site].pace(s.cores) >= least && usable(site) }
+		} else {
+			most = min(saved/leastFactor, saved-worthSeconds*s.weight())
+			if most <= 0 || saved <= gain || !s.needed() && !from.short() {
+				continue
+			}
+			fit = func(site string) bool { return s.worthMoving(from, w.machines[site], margin) && usable(site) }
 		}
 		if site, cost := p.bestSite(id, voters, i, s, most, fit); site != "" && saved-cost > gain {
 			at, to, gain = i, site, saved-cost
 		}
 	}
 	return at, to, gain
+}
+
+// needed reports whether a failover would ask more of the voter than the calm does.
+func (s seat) needed() bool { return s.burst > s.calm }
+
+// worthMoving compares how long the seat's own work would wait. A small one adds little
+// to the sum on any machine that others have left, but its writes would be as late there.
+func (s seat) worthMoving(from, to *machine, margin float64) bool {
+	if !s.needed() {
+		return to.pace(s.cores) >= margin*worthFactor*from.pace(0)
+	}
+	return margin*quickerFactor*(to.work[s.occasion]+s.burst)/to.pace(s.cores) <= from.work[s.occasion]/from.pace(0)
 }
 
 // bestSite finds where a seat would add least to the sum, if that is no more than some cost. Any cost will do for a
