@@ -47,6 +47,18 @@ class ClusterTest(ClusterCase):
         changes = self.client.watch(self.key, after=0)
         self.assertEqual(next(c for c in changes if c.kind == "PUT").record.value, b"\xff\x00")
 
+    def test_records_expire(self) -> None:
+        session = self.session("owner")
+        session.create(self.key + "/left", b"", expiry=kestrel.Expiry(unowned=1)).release()
+        lease = session.create(self.key, b"", expiry=kestrel.Expiry(unowned=3600))
+        self.assertEqual(self.client.get(self.key).expiry, kestrel.Expiry(unowned=3600))
+        self.assertRaises(kestrel.Invalid, kestrel.Expiry, unowned=-0.5)
+        lease.put(b"last", expiry=kestrel.Expiry(unwritten=0.5))
+        self.eventually(lambda: lease.lost)
+        deletes = (change for change in self.client.watch(self.key, after=0) if change.kind == "DELETE")
+        causes = {change.record.key: change.expired for change in (next(deletes), next(deletes))}
+        self.assertEqual(causes, {self.key + "/left": "UNOWNED", self.key: "UNWRITTEN"})
+
     @unittest.skipUnless(sys.platform == "linux", "names Linux's clocks")
     def test_a_suspend_counts_against_a_lease(self) -> None:
         session = self.session("sleeper")

@@ -1816,7 +1816,9 @@ type RevertResponse struct {
 	// One for each unit.
 	Units []*Reverted `protobuf:"bytes,1,rep,name=units,proto3" json:"units,omitempty"`
 	// The cell has more urgent work. Finish what has been borrowed, and borrow no more until a step without units says otherwise.
-	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The cell that has answered.
+	Cell          uint64 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1865,13 @@ func (x *RevertResponse) GetWait() bool {
 		return x.Wait
 	}
 	return false
+}
+
+func (x *RevertResponse) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
 }
 
 type Reverted struct {
@@ -2410,10 +2419,11 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06origin\x18\x06 \x01(\tR\x06origin\x12\x10\n" +
 	"\x03lot\x18\a \x01(\x04R\x03lot\x12\x12\n" +
 	"\x04mate\x18\b \x01(\tR\x04mate\x12\x14\n" +
-	"\x05owner\x18\t \x01(\tR\x05owner\"P\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\"d\n" +
 	"\x0eRevertResponse\x12*\n" +
 	"\x05units\x18\x01 \x03(\v2\x14.kestrel.v1.RevertedR\x05units\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xa1\x01\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\x04R\x04cell\"\xa1\x01\n" +
 	"\bReverted\x126\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1c.kestrel.v1.Reverted.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"E\n" +

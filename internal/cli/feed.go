@@ -151,7 +151,7 @@ func (c *connection) printBatch(batch client.FeedBatch) error {
 	}{batch.Kind, batch.Home, batch.Position, []jsonChange{}, nil}
 	var text strings.Builder
 	for _, change := range batch.Changes {
-		record, line := describe(change.Record, change.Kind == client.Written)
+		record, line := describeChange(change)
 		object.Changes = append(object.Changes, jsonChange{change.Kind, change.Revision, record})
 		if !c.json {
 			fmt.Fprintf(&text, "\n  %d %s %s", change.Revision, change.Kind, line)

@@ -13,6 +13,7 @@ type holdTerms struct {
 	command                 *cobra.Command
 	wait, ifExists, request bool
 	bundle, value           string
+	expiry                  func() *client.Expiry
 }
 
 func holdFlags(command *cobra.Command) *holdTerms {
@@ -22,6 +23,7 @@ func holdFlags(command *cobra.Command) *holdTerms {
 	flags.BoolVar(&t.request, "request", false, "recall the record, with its bundle, from an owner in the same --pool")
 	flags.StringVar(&t.value, "create", "", "create the record with this `value`, and exit with 4 if it exists")
 	flags.StringVar(&t.bundle, "bundle", "", "a label; records of a home that share it move as one")
+	t.expiry = expiryFlags(command)
 	command.MarkFlagsMutuallyExclusive("create", "wait")
 	command.MarkFlagsMutuallyExclusive("create", "if-exists")
 	command.MarkFlagsMutuallyExclusive("request", "create")
@@ -34,6 +36,12 @@ func (t *holdTerms) take(ctx, bounded context.Context, session *client.Session, 
 	options := []client.AcquireOption{client.InBundle(t.bundle)}
 	if t.ifExists {
 		options = append(options, client.IfExists())
+	}
+	if expiry := t.expiry(); expiry != nil {
+		if !t.command.Flags().Changed("create") {
+			return nil, usagef("an expiry is set with a value: add --create, or use put")
+		}
+		options = append(options, client.Expiring(*expiry))
 	}
 	switch {
 	case t.command.Flags().Changed("create"):

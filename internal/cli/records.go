@@ -36,6 +36,9 @@ type jsonRecord struct {
 	Bundle  string       `json:"bundle,omitempty"`
 	Pool    string       `json:"pool,omitempty"`
 	Queue   []string     `json:"queue,omitempty"`
+	Expiry  jsonExpiry   `json:"expiry,omitzero"`
+	// Expired is set only in a change.
+	Expired client.Idle `json:"expired,omitempty"`
 }
 
 // quoted is a line of text and perhaps a value, which is quoted so that it cannot drive a terminal.
@@ -62,6 +65,8 @@ func describe(r client.Record, withValue bool) (jsonRecord, quoted) {
 			line += " " + field[0] + "=" + field[1]
 		}
 	}
+	expiry, expires := describeExpiry(r.Expiry)
+	object.Expiry, line = expiry, line+expires
 	if withValue {
 		object.jsonValue = valueJSON(r.Value)
 	}
@@ -132,7 +137,7 @@ func watchCommand() *cobra.Command {
 			line := quoted{line: args[0]}
 			if change.Kind != client.Started {
 				object.jsonRecord = new(jsonRecord)
-				*object.jsonRecord, line = describe(change.Record, change.Kind == client.Written)
+				*object.jsonRecord, line = describeChange(change)
 			}
 			if err := c.print(object, "%d %s %s", change.Revision, change.Kind, line); err != nil {
 				return err

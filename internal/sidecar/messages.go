@@ -27,13 +27,34 @@ type mutation struct {
 	leaseName
 	Value     []byte  `json:"value"`
 	IfVersion *uint64 `json:"if_version"`
+	Expiry    *expiry `json:"expiry"`
 }
 
-func (m *mutation) options() []client.WriteOption {
-	if m.IfVersion == nil {
+func (m *mutation) options() (options []client.WriteOption) {
+	if m.IfVersion != nil {
+		options = append(options, client.IfVersion(*m.IfVersion))
+	}
+	if m.Expiry != nil {
+		options = append(options, client.Expires(*m.Expiry.times()))
+	}
+	return options
+}
+
+type expiry struct {
+	UnownedSeconds   uint32 `json:"unowned_seconds"`
+	UnwrittenSeconds uint32 `json:"unwritten_seconds"`
+}
+
+func expiryOf(times client.Expiry) expiry {
+	return expiry{uint32(times.Unowned / time.Second), uint32(times.Unwritten / time.Second)}
+}
+
+// times is nil for nil.
+func (e *expiry) times() *client.Expiry {
+	if e == nil {
 		return nil
 	}
-	return []client.WriteOption{client.IfVersion(*m.IfVersion)}
+	return &client.Expiry{Unowned: time.Duration(e.UnownedSeconds) * time.Second, Unwritten: time.Duration(e.UnwrittenSeconds) * time.Second}
 }
 
 // request has the fields of all calls.
@@ -138,10 +159,11 @@ type record struct {
 	Bundle  string   `json:"bundle"`
 	Pool    string   `json:"pool"`
 	Queue   []string `json:"queue"`
+	Expiry  expiry   `json:"expiry,omitzero"`
 }
 
 func recordOf(r client.Record) record {
-	return record{leaseName{r.Key, r.Fence}, notNull(r.Value), r.Version, r.Owner, r.OwnerAddress, r.Bundle, r.Pool, notNull(r.Queue)}
+	return record{leaseName{r.Key, r.Fence}, notNull(r.Value), r.Version, r.Owner, r.OwnerAddress, r.Bundle, r.Pool, notNull(r.Queue), expiryOf(r.Expiry)}
 }
 
 func notNull[T any](items []T) []T {

@@ -113,7 +113,11 @@ func (c *connection) feed(ctx context.Context, r *request) (any, error) {
 }
 
 func changeOf(change client.Change) object {
-	return object{"kind": change.Kind, "revision": change.Revision, "record": recordOf(change.Record)}
+	item := object{"kind": change.Kind, "revision": change.Revision, "record": recordOf(change.Record)}
+	if change.Expired != "" {
+		item["expired"] = change.Expired
+	}
+	return item
 }
 
 func (c *connection) stream(r *request, item any) {

@@ -83,8 +83,16 @@ func (s *session) put(r *request) error {
 	return nil
 }
 
-func (s *session) acquire(ctx context.Context, r *request) (any, error) {
+func (r *request) acquireOptions() []client.AcquireOption {
 	options := []client.AcquireOption{client.InBundle(r.Bundle)}
+	if r.Expiry != nil {
+		options = append(options, client.Expiring(*r.Expiry.times()))
+	}
+	return options
+}
+
+func (s *session) acquire(ctx context.Context, r *request) (any, error) {
+	options := r.acquireOptions()
 	if r.IfExists {
 		options = append(options, client.IfExists())
 	}
@@ -95,12 +103,13 @@ func (s *session) acquire(ctx context.Context, r *request) (any, error) {
 }
 
 func (s *session) create(ctx context.Context, r *request) (any, error) {
+	options := r.acquireOptions()
 	if len(r.Records) == 1 {
 		for key, value := range r.Records {
-			return s.granted(s.Create(ctx, key, value, client.InBundle(r.Bundle)))
+			return s.granted(s.Create(ctx, key, value, options...))
 		}
 	}
-	leases, err := s.CreateBundle(ctx, r.Bundle, r.Records)
+	leases, err := s.CreateBundle(ctx, r.Bundle, r.Records, options...)
 	return s.beliefs.acquired(leases...), err
 }
 
@@ -139,7 +148,7 @@ func (s *session) beginWrite(ctx context.Context, r *request) (await func() (any
 		if m.Delete {
 			deleted = append(deleted, b)
 		}
-		batch = append(batch, client.Mutation{Lease: b.lease, Value: m.Value, Delete: m.Delete, IfVersion: m.IfVersion})
+		batch = append(batch, client.Mutation{Lease: b.lease, Value: m.Value, Delete: m.Delete, IfVersion: m.IfVersion, Expiry: m.Expiry.times()})
 	}
 	var settlings []func()
 	for _, b := range deleted {

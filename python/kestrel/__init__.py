@@ -18,6 +18,7 @@ from .errors import (
     Unknown,
     VersionMismatch,
 )
+from .expiry import Expiry
 from .identity import Identity
 from .lease import Lease
 from .reservations import reserve
@@ -32,6 +33,7 @@ __all__ = [
     "Denied",
     "Error",
     "Exists",
+    "Expiry",
     "FeedBatch",
     "Fenced",
     "Held",

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from .clock import now
 from .errors import Refused, Unknown
+from .expiry import Expiry, cause_of, expiry_of, expiry_terms
 from .feed import batches
 from .held import told
 from .identity import Identity
@@ -35,15 +36,20 @@ class Record:
     bundle: str = ""
     pool: str = ""
     owner_address: str = ""
+    expiry: Expiry = field(default_factory=Expiry)
 
 
 @dataclass(frozen=True)
 class Change:
-    """A step in a home's history: "PUT", "DELETE" or "OWNER". A watch resumes after its revision."""
+    """A step in a home's history: "PUT", "DELETE" or "OWNER". A watch resumes after its revision.
+
+    A delete that the record's expiry has caused says so in expired: "UNOWNED" or "UNWRITTEN".
+    """
 
     kind: str
     revision: int
     record: Record
+    expired: str = ""
 
 
 @dataclass(frozen=True)
@@ -139,6 +145,7 @@ def _record(fields: Message) -> Record:
         fields["bundle"],
         fields["pool"],
         fields.get("owner_address", ""),
+        expiry_of(fields),
     )
 
 
@@ -147,7 +154,7 @@ def peer_of(fields: Message) -> Peer:
 
 
 def _change(fields: Message) -> Change:
-    return Change(fields["kind"], int(fields["revision"]), _record(fields["record"]))
+    return Change(fields["kind"], int(fields["revision"]), _record(fields["record"]), cause_of(fields))
 
 
 class Client:
@@ -232,13 +239,22 @@ class Client:
     def _feed(self, request: Message) -> Generator[list[Message], None, None]:
         return (page["batches"] for page in self.transport.stream("Ownership/Feed", request))
 
-    def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
+    def put(
+        self,
+        key: str,
+        value: bytes,
+        fence: int,
+        *,
+        if_version: int | None = None,
+        expiry: Expiry | None = None,
+    ) -> int:
         """Save a value under a fence, and return the record's new version."""
         request = {
             "key": key,
             "fence": fence,
             "value": b64encode(value).decode(),
             "expected_version": if_version,
+            **expiry_terms(expiry),
         }
         with told(key, fence, len(value)):
             return int(self.transport.call("Ownership/Put", request)["version"])

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 from .clock import now
 from .deadline import Deadline
 from .errors import Error, Fenced, NotFound, Refused, Unknown, VersionMismatch
+from .expiry import Expiry, expiry_terms
 from .transport import Message, away, cut_short
 
 if TYPE_CHECKING:
@@ -80,7 +81,7 @@ class Lease:
         """Keep the deadline so far, and let only this attachment extend or end the lease from now on."""
         self._kept, self._attachment = self._deadline, attachment
 
-    def put(self, value: bytes, *, if_version: int | None = None) -> int:
+    def put(self, value: bytes, *, if_version: int | None = None, expiry: Expiry | None = None) -> int:
         """Save a value and return the new version. After Unknown it never overtakes a later put."""
         self._session._refuse_if_forked()
         deadline = self._session._transport.deadline()
@@ -94,6 +95,7 @@ class Lease:
                 "value": b64encode(value).decode(),
                 "expected_version": if_version,
                 "sequence": self._sequence,
+                **expiry_terms(expiry),
             }
             return int(self._write(mutation, deadline)["versions"][0])
         except Fenced:

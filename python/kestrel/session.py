@@ -22,6 +22,7 @@ from .clock import now
 from .connection import Connection
 from .deadline import Deadline
 from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
+from .expiry import Expiry, expiry_terms
 from .lease import Attachment, Lease
 from .stall import Stall
 from .transport import SILENCE_SECONDS, Message, call_on, stream_on
@@ -94,21 +95,22 @@ class Session:
         """
         return self._acquire(key, {"queue": wait, "if_exists": if_exists})
 
-    def create(self, key: str, value: bytes) -> Lease:
+    def create(self, key: str, value: bytes, *, expiry: Expiry | None = None) -> Lease:
         """Make a record with a value and take its lease, or raise Exists. After Unknown it may exist."""
-        return self._create(key, value, self._transport.deadline())
+        return self._create(key, value, self._transport.deadline(), **expiry_terms(expiry))
 
     def _create(self, key: str, value: bytes, deadline: Deadline, **terms: object) -> Lease:
         return self._acquire(key, {"create": {"value": b64encode(value).decode(), **terms}}, deadline)
 
-    def create_bundle(self, label: str, values: Mapping[str, bytes]) -> Lease:
+    def create_bundle(
+        self, label: str, values: Mapping[str, bytes], *, expiry: Expiry | None = None
+    ) -> Lease:
         """Create records of one home that move as one, all or none. The rest are the first one's mates."""
         if not label or not values:
             raise Invalid("a bundle needs a label and at least one record")
         first, *mates = ({"key": key, "value": b64encode(value).decode()} for key, value in values.items())
-        return self._acquire(
-            first["key"], {"bundle": label, "create": {"value": first["value"], "mates": mates}}
-        )
+        create = {"value": first["value"], "mates": mates, **expiry_terms(expiry)}
+        return self._acquire(first["key"], {"bundle": label, "create": create})
 
     def request(self, key: str) -> Lease:
         """Take an existing record over with its bundle, without a time limit.

@@ -60,6 +60,18 @@ class ControllerTest(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline, "the condition never held")
             time.sleep(0.01)
 
+    def test_records_expire(self) -> None:
+        changes, session, hour = self.client.watch(self.key), self.session("a"), kestrel.Expiry(unowned=3600)
+        lease = session.create_bundle("pair", {self.key: b"", self.key + "/mate": b""}, expiry=hour)
+        self.assertEqual(self.client.get(self.key + "/mate").expiry, hour)
+        session.write(sidecar.Mutation(lease.mates[0], b"", expiry=kestrel.Expiry()))
+        self.assertEqual(self.client.get(self.key + "/mate").expiry, kestrel.Expiry())
+        self.assertRaises(kestrel.Invalid, lease.put, b"", expiry=kestrel.Expiry(unwritten=1e9))
+        lease.put(b"last", expiry=kestrel.Expiry(unwritten=0.5))
+        deleted = next(change for change in changes if change.kind == "DELETE")
+        self.assertEqual((deleted.record.key, deleted.expired), (self.key, "UNWRITTEN"))
+        self.eventually(lambda: lease.lost)
+
     def test_writes_reads_and_watches(self) -> None:
         changes = self.client.watch(self.key)
         with self.session("a").create(self.key, b"\xff\x00") as lease:

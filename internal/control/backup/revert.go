@@ -61,11 +61,12 @@ func (k *Keeper) Revert(ctx context.Context, request *kestrelv1.RevertRequest) (
 		deadline = time.Now().Add(limits.RequestTimeout)
 	}
 	var result *wire.Result
+	response := &kestrelv1.RevertResponse{}
 	done := make(chan struct{})
 	k.Caller.Submit(&route.Operation{
 		Body: &wire.Operation{Kind: &wire.Operation_Revert{Revert: step}}, Home: step.Home, Deadline: deadline,
-		Done: func(_ group.ID, answer *wire.Result, failure error) {
-			result, err = answer, failure
+		Done: func(cell group.ID, answer *wire.Result, failure error) {
+			result, err, response.Cell = answer, failure, uint64(cell)
 			close(done)
 		},
 	})
@@ -75,7 +76,7 @@ func (k *Keeper) Revert(ctx context.Context, request *kestrelv1.RevertRequest) (
 	if result.Code != wire.Code_OK {
 		return nil, invalidf("%s", result.Detail)
 	}
-	response := &kestrelv1.RevertResponse{Wait: result.RevertWaits}
+	response.Wait = result.RevertWaits
 	for _, unit := range result.Reverted {
 		response.Units = append(response.Units, &kestrelv1.Reverted{Outcome: kestrelv1.Reverted_Outcome(unit.Outcome), Detail: unit.Detail})
 	}

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -20,17 +19,20 @@ const (
 	DefaultRate = 25000
 
 	// A page is the units that go in the same steps. It ends after this many records, or bytes of values.
-	pageRecords, pageBytes = 256, 256 << 10
-	// So many pages are under way at once: in one home, and in all. Only their records are kept from their owners.
-	homePages, allPages = 16, 48
-	yieldPause          = 100 * time.Millisecond
+	pageRecords, pageBytes = 128, 128 << 10
+	// yieldPause is how often a cell that has more urgent work is asked again.
+	yieldPause = 100 * time.Millisecond
 )
 
 // runner carries a plan out.
 type runner struct {
 	*Plan
-	pace  *rate.Limiter
-	slots *semaphore.Weighted
+	pace   *rate.Limiter
+	window *window
+	// cells holds a *cellState for each number.
+	cells sync.Map
+	// greetings bounds the homes that are taking their first step, which is empty.
+	greetings *semaphore.Weighted
 
 	doneMu sync.Mutex
 	done   Counts
@@ -41,7 +43,7 @@ type runner struct {
 func (p *Plan) Run(ctx context.Context, recordsPerSecond int, progress func(Counts)) Counts {
 	r := &runner{
 		Plan: p,
-		pace: rate.NewLimiter(rate.Limit(recordsPerSecond), limits.RevertRecords), slots: semaphore.NewWeighted(allPages),
+		pace: rate.NewLimiter(rate.Limit(recordsPerSecond), limits.RevertRecords), window: newWindow(), greetings: semaphore.NewWeighted(mostPages),
 	}
 	r.pace.AllowN(time.Now(), limits.RevertRecords-min(recordsPerSecond, pageRecords))
 	finished := make(chan struct{})
@@ -66,15 +68,23 @@ func (p *Plan) Run(ctx context.Context, recordsPerSecond int, progress func(Coun
 	}
 }
 
+// cellState is what the homes of one cell share.
+type cellState struct {
+	// yields is the cell's last word on whether it has more urgent work. asking is held by the home that asks again.
+	yields atomic.Bool
+	asking sync.Mutex
+	// quickest belongs to the window.
+	quickest time.Duration
+}
+
 // homeRun is the run of one home.
 type homeRun struct {
 	*runner
 	name string
 	// giveUp ends the run with the error that makes the home unreachable.
 	giveUp context.CancelCauseFunc
-	// yields is the cell's last word on whether it has more urgent work, and turn is held by the page that begins next.
-	yields atomic.Bool
-	turn   sync.Mutex
+	// cell is the one that last answered.
+	cell atomic.Pointer[cellState]
 
 	mu sync.Mutex
 	// refused holds the units that had no room, unless this is their last try.
@@ -87,7 +97,11 @@ func (r *runner) runHome(outer context.Context, plan *homePlan, mostRecords int)
 	ctx, giveUp := context.WithCancelCause(outer)
 	defer giveUp(nil)
 	h := &homeRun{runner: r, name: plan.name, giveUp: giveUp}
-	h.step(ctx, kestrelv1.RevertStep_BORROW, nil)
+	// A home whose cell is down so takes no room in the window.
+	if r.greetings.Acquire(ctx, 1) == nil {
+		h.step(ctx, kestrelv1.RevertStep_BORROW, nil)
+		r.greetings.Release(1)
+	}
 	h.runUnits(ctx, plan.units, mostRecords)
 	h.lastTry = true
 	h.runUnits(ctx, h.refused, mostRecords)
@@ -97,46 +111,60 @@ func (r *runner) runHome(outer context.Context, plan *homePlan, mostRecords int)
 }
 
 func (h *homeRun) runUnits(ctx context.Context, units []unit, mostRecords int) {
-	var pages errgroup.Group
-	pages.SetLimit(homePages)
-	for len(units) > 0 && ctx.Err() == nil {
+	var pages sync.WaitGroup
+	defer pages.Wait()
+	for len(units) > 0 {
 		count, records := pageLength(units, mostRecords)
+		if !h.awaitTurn(ctx, records) {
+			return
+		}
 		page := units[:count]
 		units = units[count:]
-		pages.Go(func() error {
-			if !h.awaitTurn(ctx, records) {
-				return nil
-			}
-			defer h.slots.Release(1)
+		pages.Go(func() {
+			defer h.window.leave()
 			if parts := page[0].parts(); len(parts) > 1 {
 				h.runParts(ctx, page[0], parts)
 			} else {
 				h.runPage(ctx, page)
 			}
-			return nil
 		})
 	}
-	_ = pages.Wait() // No page returns an error.
 }
 
-// awaitTurn takes a slot for a page of so many records, unless the run ends first. One page at a time asks a busy cell whether it may begin.
+// awaitTurn enters the window for a page of so many records, unless the run ends first.
 func (h *homeRun) awaitTurn(ctx context.Context, records int) bool {
-	h.turn.Lock()
-	defer h.turn.Unlock()
 	for ; records > 0; records -= limits.RevertRecords {
 		if h.pace.WaitN(ctx, min(records, limits.RevertRecords)) != nil {
 			return false
 		}
 	}
-	for h.slots.Acquire(ctx, 1) == nil {
-		if !h.yields.Load() {
+	for h.window.enter(ctx) {
+		if !h.cell.Load().yields.Load() {
 			return true
 		}
-		h.slots.Release(1)
-		sleep.For(ctx, yieldPause)
-		h.step(ctx, kestrelv1.RevertStep_BORROW, nil)
+		h.window.leave()
+		h.awaitCell(ctx)
 	}
 	return false
+}
+
+// awaitCell waits while the home's cell has more urgent work. One of the cell's homes asks for all.
+func (h *homeRun) awaitCell(ctx context.Context) {
+	cell := h.cell.Load()
+	cell.asking.Lock()
+	defer cell.asking.Unlock()
+	for h.cell.Load() == cell && cell.yields.Load() && sleep.For(ctx, yieldPause) {
+		h.step(ctx, kestrelv1.RevertStep_BORROW, nil)
+	}
+}
+
+// noteAnswer takes the answer to a step, and how long that took.
+func (h *homeRun) noteAnswer(response *kestrelv1.RevertResponse, took time.Duration) {
+	known, _ := h.cells.LoadOrStore(response.Cell, &cellState{})
+	cell := known.(*cellState)
+	cell.yields.Store(response.Wait)
+	h.cell.Store(cell)
+	h.window.observe(took, &cell.quickest)
 }
 
 // pageLength counts the first units that make a page, and their records. A larger unit is a page by itself.

@@ -16,11 +16,12 @@ import (
 
 const (
 	// The pause between two looks at records that have been recalled doubles from the first of these to the second.
-	leastPause, longestPause = 20 * time.Millisecond, 500 * time.Millisecond
+	leastPause, longestPause = 10 * time.Millisecond, 500 * time.Millisecond
 	// farewell bounds the step that returns records when a run ends early. Without it the cell does so a few seconds later.
 	farewell = time.Second
 	// partBytes keeps a step with its keys and labels within a command.
-	partBytes = limits.BatchBytes + limits.ValueBytes/2
+	partBytes   = limits.BatchBytes + limits.ValueBytes/2
+	partsAtOnce = 16
 )
 
 // runPage takes some units to their outcomes. Their values are sent only once the owners have had time to release them.
@@ -83,7 +84,7 @@ func (h *homeRun) everyPart(ctx context.Context, action kestrelv1.RevertStep_Act
 		kestrelv1.Reverted_DONE, kestrelv1.Reverted_READY, kestrelv1.Reverted_WAITING, kestrelv1.Reverted_NO_ROOM, kestrelv1.Reverted_CHANGED,
 	}
 	worst := &kestrelv1.Reverted{Outcome: kestrelv1.Reverted_DONE}
-	for some := range slices.Chunk(parts, homePages) {
+	for some := range slices.Chunk(parts, partsAtOnce) {
 		answers := make(chan []*kestrelv1.Reverted, len(some))
 		for _, part := range some {
 			go func() { answers <- h.step(ctx, action, []unit{part}) }()
@@ -148,11 +149,12 @@ func (h *homeRun) step(ctx context.Context, action kestrelv1.RevertStep_Action, 
 	}
 	// A call that is lost with its node may use up one timeout.
 	for wait := (wait{until: time.Now().Add(h.Timeout + time.Second), next: leastPause}); ctx.Err() == nil; {
+		began := time.Now()
 		bounded, cancel := context.WithTimeout(ctx, h.Timeout)
 		response, err := kestrelv1.NewBackupClient(h.Client.Conn()).Revert(bounded, request)
 		cancel()
 		if err == nil && len(response.Units) == len(units) {
-			h.yields.Store(response.Wait)
+			h.noteAnswer(response, time.Since(began))
 			return response.Units
 		}
 		if err = client.ReadError(err); errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) || !wait.pause(ctx) {

@@ -8,8 +8,8 @@ import (
 )
 
 // The leader looks at so many records in one step, and takes the next no sooner than this after that one has applied.
-// A cell so deletes up to about 20,000 a second, and a failover finds at most one step before it in the log.
-const idleRecords, idlePause = 1024, 40 * time.Millisecond
+// A cell so deletes up to about 10,000 a second, and a failover finds at most one step before it in the log.
+const idleRecords, idlePause = 256, 20 * time.Millisecond
 
 // idleSweep is the leader's part in the expiry of records.
 type idleSweep struct {
@@ -36,3 +36,11 @@ func (c *Cell) sweepIdle() bool {
 }
 
 func (c *Cell) nextSweep() time.Duration { return max(c.sweepAt, c.state.NextIdle()) }
+
+// TakeExpired returns how many records have expired since the last call. Only a leader counts them.
+func (c *Cell) TakeExpired() uint64 {
+	if count := c.state.TakeExpired(); c.Leading() {
+		return count
+	}
+	return 0
+}

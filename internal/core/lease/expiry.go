@@ -69,5 +69,8 @@ func (r *record) mayExpire() bool {
 	return r.expiry.set() && r.home.serving() && r.loan == 0 && (r.held() || r.owner.session == nil)
 }
 
-// Expired counts the records that this replica has deleted for their expiry since it was loaded.
-func (s *State) Expired() uint64 { return s.expired }
+// TakeExpired returns how many records have been deleted for their expiry since the last call.
+func (s *State) TakeExpired() (count uint64) {
+	count, s.expired = s.expired, 0
+	return count
+}

@@ -103,9 +103,18 @@ func (s *State) endLoan(r *record) {
 		}
 	}
 	if len(given) > 0 {
+		lot, before := s.leavingLot(r), Fence(s.saved.Fence)
 		s.giveUp(given)
+		s.markPlanned(matching(lot, func(mate *record) bool { return mate.fence > before }))
 	}
 	s.effort += len(given) * dealtRecordEffort
+}
+
+// markPlanned keeps new leases from passing for a failover, to which the revert itself would have to yield.
+func (s *State) markPlanned(granted []*record) {
+	for _, r := range granted {
+		s.reindex(r, func() { r.edit().balanced = true })
+	}
 }
 
 // Loans reports whether any record is lent. No loan so far has a higher number than the latest.

@@ -266,5 +266,6 @@ func (s *State) returnToDeleters(made []*wire.Reversal) {
 			s.pass(mate, claim{session: s.attached[i]})
 		}
 		s.arrived(lot)
+		s.markPlanned(lot)
 	}
 }

@@ -84,7 +84,7 @@ type State struct {
 	// lent holds the served records that have a loan.
 	lent       *recordIndex
 	idleTimers idleTimers
-	// expired is for Expired.
+	// expired is for TakeExpired.
 	expired uint64
 
 	// written is the result of the last write that applied. Each is encoded before the next.

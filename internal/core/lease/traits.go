@@ -33,7 +33,7 @@ type likeness struct {
 	pool   string
 	origin string
 	next   succession
-	// balanced says that the lease came by a rebalance, which must not pass for a failover.
+	// balanced says that the lease came by a rebalance or a revert, which must not pass for a failover.
 	balanced bool
 	// lastOwner is the session that last held an unowned record of a bundle.
 	lastOwner SessionID

@@ -12,6 +12,7 @@ import (
 
 type metrics struct {
 	renewalDatagrams, renewalBytes prometheus.Counter
+	expiredRecords                 prometheus.Counter
 	failoverTimes                  prometheus.Histogram
 }
 
@@ -43,6 +44,9 @@ func newMetrics(h *Host) *metrics {
 		}
 	}))
 	return &metrics{
+		expiredRecords: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_expired_records_total", Help: "Records that their expiry has deleted, in the cells that this node leads.",
+		}),
 		failoverTimes: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "kestrel_failover_duration_seconds",
 			Help:    "From a controller's last renewal until its last record in a cell that this node leads had an heir.",

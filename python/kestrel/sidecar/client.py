@@ -13,6 +13,7 @@ from ..client import Answer, Census, Change, FeedBatch, Host, Peer, Record, Tota
 from ..clock import now
 from ..deadline import Deadline
 from ..errors import Invalid, Refused, Unknown
+from ..expiry import Expiry, cause_of, expiry_of, expiry_terms
 from ..feed import batches
 from .wire import Connection, Message, checked, clock_us, new_deadline
 
@@ -30,12 +31,12 @@ class Location:
 def _record(fields: Message) -> Record:
     value = b64decode(fields["value"])
     rest = [fields[name] for name in ("version", "owner", "fence", "queue", "bundle", "pool")]
-    rest.append(fields.get("owner_address", ""))
+    rest += [fields.get("owner_address", ""), expiry_of(fields)]
     return Record(fields["key"], value, *rest)
 
 
 def _change(fields: Message) -> Change:
-    return Change(fields["kind"].upper(), fields["revision"], _record(fields["record"]))
+    return Change(fields["kind"].upper(), fields["revision"], _record(fields["record"]), cause_of(fields))
 
 
 def host_of(fields: Message) -> Host:
@@ -119,11 +120,18 @@ class Client:
                 list(map(_record, item["relabelled"])),
             )
 
-    def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
+    def put(
+        self,
+        key: str,
+        value: bytes,
+        fence: int,
+        *,
+        if_version: int | None = None,
+        expiry: Expiry | None = None,
+    ) -> int:
         """Save a value under a fence, and return the record's new version."""
-        return int(
-            self._call("fenced_put", key=key, value=checked(value), fence=fence, if_version=if_version)
-        )
+        terms = {"if_version": if_version, **expiry_terms(expiry)}
+        return int(self._call("fenced_put", key=key, value=checked(value), fence=fence, **terms))
 
     def delete(self, key: str, fence: int, *, if_version: int | None = None) -> None:
         """Remove a record under a fence, and end its lease."""

@@ -10,6 +10,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Literal
 
 from ..errors import Fenced
+from ..expiry import Expiry, expiry_terms
 from .call import Call
 from .wire import Message, checked
 
@@ -34,6 +35,7 @@ class Mutation:
     lease: "Lease"
     value: bytes | None
     if_version: int | None = None
+    expiry: Expiry | None = None
 
 
 class Lease:
@@ -91,19 +93,27 @@ class Lease:
         """Wait for so long, and return True. Return False as soon as the lease is not held."""
         return self._beliefs.sleep(self, seconds)
 
-    def put(self, value: bytes, *, if_version: int | None = None) -> int:
+    def put(self, value: bytes, *, if_version: int | None = None, expiry: Expiry | None = None) -> int:
         """Save a value, and return the new version. A lease's writes apply in order, each at most once."""
-        return int(self._session._make(self._put(value, if_version)))
+        return int(self._session._make(self._put(value, if_version, expiry)))
 
-    def put_async(self, value: bytes, *, if_version: int | None = None) -> Future[int]:
+    def put_async(
+        self, value: bytes, *, if_version: int | None = None, expiry: Expiry | None = None
+    ) -> Future[int]:
         """Like put, but return at once. The future's callbacks must not block, and it cannot be cancelled."""
-        call = self._put(value, if_version)
+        call = self._put(value, if_version, expiry)
         self._session._start(call)
         return call.future
 
-    def _put(self, value: bytes, if_version: int | None) -> Call:
+    def _put(self, value: bytes, if_version: int | None, expiry: Expiry | None) -> Call:
         value = checked(value)
-        request = {"call": "put", **self._name, "value": value, "if_version": if_version}
+        request = {
+            "call": "put",
+            **self._name,
+            "value": value,
+            "if_version": if_version,
+            **expiry_terms(expiry),
+        }
         call = Call(request, lambda version: self._saved(value, version))
         call.prepare = partial(self._writes.add, call.future)
         call.future.add_done_callback(self._writes.discard)

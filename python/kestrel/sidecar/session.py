@@ -14,6 +14,7 @@ from typing import Any, get_args
 from .. import threads
 from ..client import Host
 from ..errors import Error, Invalid, Refused, Unknown
+from ..expiry import Expiry, expiry_terms
 from .beliefs import Beliefs
 from .call import Call
 from .client import Client, host_of
@@ -113,16 +114,20 @@ class Session:
         request = {"call": "acquire", "key": key, "wait": wait, "if_exists": if_exists, "bundle": bundle}
         return self._ask(request, key, timeout)
 
-    def create(self, key: str, value: bytes, *, bundle: str = "") -> Lease:
+    def create(self, key: str, value: bytes, *, bundle: str = "", expiry: Expiry | None = None) -> Lease:
         """Make a record with a value and take its lease, or raise Exists. After Unknown it may exist."""
-        return self._ask({"call": "create", "records": {key: checked(value)}, "bundle": bundle}, key)
+        request = {"call": "create", "records": {key: checked(value)}, "bundle": bundle}
+        return self._ask(request | expiry_terms(expiry), key)
 
-    def create_bundle(self, label: str, values: Mapping[str, bytes]) -> Lease:
+    def create_bundle(
+        self, label: str, values: Mapping[str, bytes], *, expiry: Expiry | None = None
+    ) -> Lease:
         """Create records of one home that move as one, all or none. The rest are the first one's mates."""
         if not label or not values:
             raise Invalid("a bundle needs a label and at least one record")
         records = {key: checked(value) for key, value in values.items()}
-        return self._ask({"call": "create", "records": records, "bundle": label}, next(iter(values)))
+        request = {"call": "create", "records": records, "bundle": label}
+        return self._ask(request | expiry_terms(expiry), next(iter(values)))
 
     def request(self, key: str, *, timeout: float | None = None) -> Lease:
         """Recall a record and its bundle from an owner in this session's pool. Any other gives Held."""
@@ -167,6 +172,7 @@ class Session:
         values = [None if each.value is None else checked(each.value) for each in batch]
         mutations = [
             {**each.lease._name, "value": value, "delete": value is None, "if_version": each.if_version}
+            | expiry_terms(each.expiry)
             for each, value in zip(batch, values, strict=True)
         ]
 

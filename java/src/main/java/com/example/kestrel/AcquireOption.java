@@ -22,6 +22,11 @@ public final class AcquireOption {
         return new AcquireOption("bundle", label);
     }
 
+    /** Gives an expiry to the records that are created. */
+    public static AcquireOption expiring(Expiry expiry) {
+        return new AcquireOption("expiry", expiry);
+    }
+
     /** Gives up after so long, also in a queue. */
     public static AcquireOption within(Duration timeout) {
         return new AcquireOption("timeout_ms", Math.max(timeout.toMillis(), 1));

@@ -106,8 +106,13 @@ public final class Client {
 
     /** Saves a value under a fence, for a caller with the owner's identity, and returns the new version. */
     public long put(String key, byte[] value, long fence) {
+        return put(key, value, fence, null);
+    }
+
+    /** Is like {@link #put(String, byte[], long)}, but replaces the record's expiry unless that is null. */
+    public long put(String key, byte[] value, long fence, Expiry expiry) {
         Request request = new Request("fenced_put").with("key", key).with("value", value).with("fence", fence);
-        return call(request, Reason.UNKNOWN).getAsLong();
+        return call(request.with("expiry", expiry), Reason.UNKNOWN).getAsLong();
     }
 
     /** Removes a record under a fence, and ends its lease. */

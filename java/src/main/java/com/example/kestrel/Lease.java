@@ -118,14 +118,24 @@ public final class Lease {
         return session.await(() -> putAsync(value, ifVersion));
     }
 
+    /** Saves a value, and replaces the record's expiry. Other puts keep that. */
+    public long put(byte[] value, Expiry expiry) {
+        return session.await(() -> putAsync(value, expiry));
+    }
+
     /** Starts a {@link #put(byte[])}. The future's dependent stages must not block, unless they are async. */
     public CompletableFuture<Long> putAsync(byte[] value) {
-        return startPut(value.clone(), null);
+        return startPut(value.clone(), null, null);
     }
 
     /** Starts a {@link #put(byte[], long)}. */
     public CompletableFuture<Long> putAsync(byte[] value, long ifVersion) {
-        return startPut(value.clone(), ifVersion);
+        return startPut(value.clone(), ifVersion, null);
+    }
+
+    /** Starts a {@link #put(byte[], Expiry)}. */
+    public CompletableFuture<Long> putAsync(byte[] value, Expiry expiry) {
+        return startPut(value.clone(), null, expiry);
     }
 
     /** Removes the record and ends the lease. If that is refused, the lease goes on. */
@@ -159,8 +169,9 @@ public final class Lease {
         return name.key + " under fence " + name.fence;
     }
 
-    private CompletableFuture<Long> startPut(byte[] value, Long ifVersion) {
-        Request request = new Request("put").about(this).with("value", value).with("if_version", ifVersion);
+    private CompletableFuture<Long> startPut(byte[] value, Long ifVersion, Expiry expiry) {
+        Request request = new Request("put").about(this).with("value", value).with("if_version", ifVersion)
+                .with("expiry", expiry);
         CompletableFuture<Long> write = session.start(request, version -> save(value, version.getAsLong()), List.of());
         writes.add(write);
         write.whenComplete((version, error) -> writes.remove(write));

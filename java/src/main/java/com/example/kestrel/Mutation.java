@@ -4,35 +4,42 @@ import java.util.Objects;
 
 /** One record's part of a batch. */
 public final class Mutation {
-    record Fields(String key, long fence, byte[] value, boolean delete, Long ifVersion) {}
+    record Fields(String key, long fence, byte[] value, boolean delete, Long ifVersion, Expiry expiry) {}
 
     final Lease lease;
     /** Null deletes the record. */
     final byte[] value;
     private final Long expectedVersion;
+    private final Expiry expiry;
 
-    private Mutation(Lease lease, byte[] value, Long expectedVersion) {
+    private Mutation(Lease lease, byte[] value, Long expectedVersion, Expiry expiry) {
         this.lease = Objects.requireNonNull(lease);
         this.value = value;
         this.expectedVersion = expectedVersion;
+        this.expiry = expiry;
     }
 
     /** Saves a value. */
     public static Mutation put(Lease lease, byte[] value) {
-        return new Mutation(lease, value.clone(), null);
+        return new Mutation(lease, value.clone(), null, null);
     }
 
     /** Removes the record and ends the lease. */
     public static Mutation delete(Lease lease) {
-        return new Mutation(lease, null, null);
+        return new Mutation(lease, null, null, null);
     }
 
     /** Returns a mutation that refuses the whole batch unless the record is at this version. */
     public Mutation ifVersion(long version) {
-        return new Mutation(lease, value, version);
+        return new Mutation(lease, value, version, expiry);
+    }
+
+    /** Returns a put that also replaces the record's expiry. */
+    public Mutation expires(Expiry newExpiry) {
+        return new Mutation(lease, value, expectedVersion, Objects.requireNonNull(newExpiry));
     }
 
     Fields fields() {
-        return new Fields(lease.key(), lease.fence(), value, value == null, expectedVersion);
+        return new Fields(lease.key(), lease.fence(), value, value == null, expectedVersion, expiry);
     }
 }

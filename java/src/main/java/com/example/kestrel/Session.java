@@ -94,11 +94,11 @@ public final class Session implements AutoCloseable {
     }
 
     /** Creates records of one home that move as one, all or none, and returns their leases in key order. */
-    public List<Lease> createBundle(String label, Map<String, byte[]> values) {
+    public List<Lease> createBundle(String label, Map<String, byte[]> values, AcquireOption... options) {
         if (label.isEmpty()) {
             throw new KestrelException(Reason.INVALID, "a bundle needs a label");
         }
-        return ask(new Request("create").with("records", Map.copyOf(values)).with("bundle", label));
+        return ask(new Request("create").with("records", Map.copyOf(values)).with("bundle", label), options);
     }
 
     /** Recalls a record and its bundle from an owner in this session's pool. Any other owner gives {@code HELD}. */

@@ -86,6 +86,25 @@ final class ControllerTest {
     }
 
     @Test
+    void recordsExpire() throws InterruptedException {
+        var changes = client.watch(key);
+        Session session = open(controller("a"));
+        Expiry hour = Expiry.unowned(Duration.ofHours(1));
+        var pair = session.createBundle("pair", Map.of(key, VALUE, key + "/mate", VALUE), AcquireOption.expiring(hour));
+        assertEquals(hour, client.get(key + "/mate").expiry());
+        session.write(Mutation.put(pair.get(1), VALUE).expires(Expiry.NEVER));
+        assertEquals(Expiry.NEVER, client.get(key + "/mate").expiry());
+        Lease lease = pair.get(0);
+        assertFails(Reason.INVALID, () -> lease.put(VALUE, Expiry.unwritten(Duration.ofDays(4000))));
+        lease.put(VALUE, Expiry.unwritten(Duration.ofMillis(500)));
+        try (changes) {
+            Change deleted = changes.filter(change -> change.kind() == Change.Kind.DELETE).findFirst().orElseThrow();
+            assertEquals(List.of(key, Change.Idle.UNWRITTEN), List.of(deleted.entry().key(), deleted.expired()));
+        }
+        eventually(() -> !lease.held());
+    }
+
+    @Test
     void writesReadsAndWatches() {
         var changes = client.watch(key);
         Lease lease = open(controller("a")).create(key, VALUE);
