@@ -1128,7 +1128,7 @@ type Reply struct {
 	BeatInUs     uint64 `protobuf:"varint,80,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
 	Crowding     uint32 `protobuf:"varint,81,opt,name=crowding,proto3" json:"crowding,omitempty"`
 	MostCrowding uint32 `protobuf:"varint,82,opt,name=most_crowding,json=mostCrowding,proto3" json:"most_crowding,omitempty"`
-	// With those: the cell takes so many routine writes that a beat pays once the sender's machine is half busy.
+	// With those: the cell takes so many routine writes that a beat pays before the sender's machine is crowded.
 	Dense bool `protobuf:"varint,83,opt,name=dense,proto3" json:"dense,omitempty"`
 	// To a subscriber in the successor region: the voters that would take its first writes after the loss of the leader's.
 	Survivors []string `protobuf:"bytes,150,rep,name=survivors,proto3" json:"survivors,omitempty"`

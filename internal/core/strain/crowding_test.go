@@ -31,7 +31,7 @@ func TestDenseCellsKeepHalfOfTheMachineFree(t *testing.T) {
 		g     Gauge
 		steps []int
 	)
-	for i, share := range []float64{0.45, 0.45, 0.6, 0.6, 0.55, 0.45, 0.35, 0.2} {
+	for i, share := range []float64{0.35, 0.35, 0.5, 0.5, 0.45, 0.35, 0.25, 0.1} {
 		now := time.Duration(i+1) * time.Second
 		g.Woke(now, now)
 		g.Used(share, now)
