@@ -59,6 +59,7 @@ These changes are model-made, and want a second reader. [Six voters](six-voters.
 | The drills `burst-reboot`, `dark-then-reboot` and `parents-stopped`; the admin tests that use `startFive`; `TestAFeedMissesNothingThroughRestartsMovesAndNewVoters`; the steward's `newFleet` | Name five voters | The same. `burst-reboot-of-six` is new, and allows no operator |
 | The simulator's check that an entry is on a majority | Six voters count as five while the committed log has one benched | That is the new rule. At all other times it still demands four |
 | `TestApplyingAFileMakesTheMapsDescribeIt`, `TestANewRegionIsFoundedOnSitesThatAnswer`, `TestNoFileChangesTheNumberOfVoters`, `TestAFormatIsTurnedOnJustWhenThatStopsNoNodeAndNoGroup` | Expect six voters, of which three are no majority | Their fleets now get six |
+| `TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns` | Its limit of eight copies at once begins after the rescues, which must now all be done in 20 s | [Rescues no longer take turns](quick-repair.md) |
 | `TestParse` | A file that names no spread has none | It now depends on the cluster's voters |
 
 ## Staged moves

@@ -1135,7 +1135,9 @@ type Reply struct {
 	// With a page: the cell is too large for the leader's connections, so every first write should be copied to them.
 	CopyAll bool `protobuf:"varint,159,opt,name=copy_all,json=copyAll,proto3" json:"copy_all,omitempty"`
 	// With a page, or in the answer to first writes: how many bytes of those the receiver may have in flight.
-	FirstCredit   uint64 `protobuf:"varint,230,opt,name=first_credit,json=firstCredit,proto3" json:"first_credit,omitempty"`
+	FirstCredit uint64 `protobuf:"varint,230,opt,name=first_credit,json=firstCredit,proto3" json:"first_credit,omitempty"`
+	// A voter that the burst does without. It should be sent no copies, and asked for no pages.
+	PassedOver    string `protobuf:"bytes,560,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1366,13 @@ func (x *Reply) GetFirstCredit() uint64 {
 		return x.FirstCredit
 	}
 	return 0
+}
+
+func (x *Reply) GetPassedOver() string {
+	if x != nil {
+		return x.PassedOver
+	}
+	return ""
 }
 
 // DesiredVoters names the sites that should vote, the preferred leader first.
@@ -1800,6 +1809,12 @@ type Heartbeat struct {
 	DurableMark bool `protobuf:"varint,212,opt,name=durable_mark,json=durableMark,proto3" json:"durable_mark,omitempty"`
 	// One more than the KiB of log that the sender could take at once.
 	RoomKib uint32 `protobuf:"varint,230,opt,name=room_kib,json=roomKib,proto3" json:"room_kib,omitempty"`
+	// How short of processor time the sender was when it last heard a leader, from 0 to 3.
+	Tiredness uint32 `protobuf:"varint,560,opt,name=tiredness,proto3" json:"tiredness,omitempty"`
+	// From a leader: the receiver gets no log until the burst is over, or has yet to catch up from that.
+	PassedOver bool `protobuf:"varint,561,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// To a replica that is copying the state: the sender's order.Load.
+	Load uint32 `protobuf:"varint,562,opt,name=load,proto3" json:"load,omitempty"`
 	// From a leader, to a site that has no seat yet: the memory that the state's keys take.
 	KeyBytes int64 `protobuf:"varint,510,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	// The index, own and hashing of the last comparison, unless that has found the sender to be like its group.
@@ -2214,6 +2229,27 @@ func (x *Heartbeat) GetDurableMark() bool {
 func (x *Heartbeat) GetRoomKib() uint32 {
 	if x != nil {
 		return x.RoomKib
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetTiredness() uint32 {
+	if x != nil {
+		return x.Tiredness
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetPassedOver() bool {
+	if x != nil {
+		return x.PassedOver
+	}
+	return false
+}
+
+func (x *Heartbeat) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -2635,7 +2671,10 @@ type SnapshotRequest struct {
 	// If set, asks for a chunk smaller than usual.
 	Bytes uint32 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// If set, chunks that have been sent are not sent again, and so many bytes from this key on may be on their way.
-	Ahead         uint32 `protobuf:"varint,230,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead uint32 `protobuf:"varint,230,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// The digests of the keys and values that the reader has from this key on. If it has more, those begin at known_until.
+	Known         []byte `protobuf:"bytes,560,opt,name=known,proto3" json:"known,omitempty"`
+	KnownUntil    []byte `protobuf:"bytes,561,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2698,6 +2737,20 @@ func (x *SnapshotRequest) GetAhead() uint32 {
 	return 0
 }
 
+func (x *SnapshotRequest) GetKnown() []byte {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *SnapshotRequest) GetKnownUntil() []byte {
+	if x != nil {
+		return x.KnownUntil
+	}
+	return nil
+}
+
 type SnapshotChunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	View   uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -2705,8 +2758,10 @@ type SnapshotChunk struct {
 	Keys   [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values [][]byte               `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
 	// Where the next chunk starts; empty in the last one.
-	Next          []byte      `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
-	Checkpoint    *Checkpoint `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Next       []byte      `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	Checkpoint *Checkpoint `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The digests of the keys and values that are left out, since the reader has them.
+	Kept          []byte `protobuf:"bytes,560,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2779,6 +2834,13 @@ func (x *SnapshotChunk) GetNext() []byte {
 func (x *SnapshotChunk) GetCheckpoint() *Checkpoint {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetKept() []byte {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -4229,7 +4291,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\vfirst_bytes\x18\xe6\x01 \x01(\rR\n" +
 	"firstBytes\x12 \n" +
 	"\vheader_room\x18\xf4\x03 \x01(\fR\n" +
-	"headerRoom\"\xf8\x06\n" +
+	"headerRoom\"\x9a\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -4260,7 +4322,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05dense\x18S \x01(\bR\x05dense\x12\x1d\n" +
 	"\tsurvivors\x18\x96\x01 \x03(\tR\tsurvivors\x12\x1a\n" +
 	"\bcopy_all\x18\x9f\x01 \x01(\bR\acopyAll\x12\"\n" +
-	"\ffirst_credit\x18\xe6\x01 \x01(\x04R\vfirstCredit\"V\n" +
+	"\ffirst_credit\x18\xe6\x01 \x01(\x04R\vfirstCredit\x12 \n" +
+	"\vpassed_over\x18\xb0\x04 \x01(\tR\n" +
+	"passedOver\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +
@@ -4312,7 +4376,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xb0\x0e\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\x86\x0f\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -4376,7 +4440,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\runsynced_term\x18\xd2\x01 \x01(\x04R\funsyncedTerm\x12&\n" +
 	"\x0eunsynced_index\x18\xd3\x01 \x01(\x04R\runsyncedIndex\x12\"\n" +
 	"\fdurable_mark\x18\xd4\x01 \x01(\bR\vdurableMark\x12\x1a\n" +
-	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKib\x12\x1c\n" +
+	"\broom_kib\x18\xe6\x01 \x01(\rR\aroomKib\x12\x1d\n" +
+	"\ttiredness\x18\xb0\x04 \x01(\rR\ttiredness\x12 \n" +
+	"\vpassed_over\x18\xb1\x04 \x01(\bR\n" +
+	"passedOver\x12\x13\n" +
+	"\x04load\x18\xb2\x04 \x01(\rR\x04load\x12\x1c\n" +
 	"\tkey_bytes\x18\xfe\x03 \x01(\x03R\bkeyBytes\x123\n" +
 	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcompared\x12:\n" +
 	"\awriters\x18\xbe\x01 \x03(\v2\x1f.kestrel.wire.Heartbeat.WritersR\awriters\x1a=\n" +
@@ -4423,12 +4491,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x12)\n" +
 	"\x05trust\x18\x04 \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\x06R\x04kept\"f\n" +
+	"\x04kept\x18\x05 \x01(\x06R\x04kept\"\x9f\x01\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x15\n" +
-	"\x05ahead\x18\xe6\x01 \x01(\rR\x05ahead\"\xb1\x01\n" +
+	"\x05ahead\x18\xe6\x01 \x01(\rR\x05ahead\x12\x15\n" +
+	"\x05known\x18\xb0\x04 \x01(\fR\x05known\x12 \n" +
+	"\vknown_until\x18\xb1\x04 \x01(\fR\n" +
+	"knownUntil\"\xc6\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
@@ -4437,7 +4508,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x128\n" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x18.kestrel.wire.CheckpointR\n" +
-	"checkpoint\"6\n" +
+	"checkpoint\x12\x13\n" +
+	"\x04kept\x18\xb0\x04 \x01(\fR\x04kept\"6\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\"\xa3\x02\n" +

@@ -39,7 +39,7 @@ type absence struct {
 	silence          time.Duration
 	// fullSince is when its disk was first seen to be used up, or zero.
 	fullSince time.Time
-	// exposes says that the group has no voter to spare, and light that it has little to copy.
+	// exposes says that the group has a bare majority of its desired voters, and light that it has little to copy.
 	exposes, light bool
 }
 
@@ -56,7 +56,7 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 				continue
 			}
 			s := seat{group.ID(quorum.Group), site}
-			a := absence{since: cmp.Or(old[s].since, v.now), exposes: probe.Slack(status) == 0, light: v.light(s.id)}
+			a := absence{since: cmp.Or(old[s].since, v.now), exposes: len(able) <= len(quorum.Desired)/2+1, light: v.light(s.id)}
 			if at := slices.IndexFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site }); at >= 0 {
 				if peer := status.Peers[at]; !peer.BeyondLink {
 					a.silence = time.Duration(peer.SilentMs) * time.Millisecond
@@ -67,7 +67,7 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 			} else if scout.watch(site); !scout.answers(v.now, site) {
 				a.silence = v.now.Sub(a.since)
 			}
-			if a.silence >= awayAfter/2 || !a.fullSince.IsZero() {
+			if a.silence >= awayAfter/2 || a.exposes && a.silence >= lightMissedAfter || !a.fullSince.IsZero() {
 				scout.explore(v, s.id)
 			}
 			if a.silence >= awayAfter {

@@ -123,6 +123,9 @@ func (f *fleet) follow(id group.ID) {
 	if sameSites(next, g.voters) && len(next) == 5 && len(f.able(id)) == 3 && silent >= 0 {
 		next = slices.Delete(next, silent, silent+1)
 	}
+	if sameSites(next, g.voters) && len(next) == 6 && silent >= 0 {
+		next = slices.Delete(next, silent, silent+1)
+	}
 	if !sameSites(next, g.voters) {
 		g.voters = next
 		g.index++

@@ -94,7 +94,7 @@ func TestARescuerThatIsDownIsSoonReplaced(t *testing.T) {
 }
 
 func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
-	// Of the 30 cells of a region, so many may copy their state at once.
+	// Of the 30 cells of a region, so many may copy their state at once, when all have been rescued.
 	const mostRepairs, mostImprovements = 8, 3
 	base := topologytest.Reference(5, 200)
 	base.Settings.SitesPerCell = 7
@@ -105,7 +105,10 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 	}
 	f.records = 3250
 	f.stopRegion("r0")
-	f.run(time.Minute)
+	f.run(awayAfter)
+	f.requireVoters(4)
+	f.mostChanging = 0
+	f.run(time.Minute - awayAfter)
 	f.requireVoters(5)
 	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" || f.mostChanging > mostRepairs {
 		t.Fatalf("voters in %s; %d groups changed at once", got, f.mostChanging)

@@ -10,7 +10,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// lightBurst is the size up to which a cell is copied in a moment, and so need not wait for its turn.
+// lightBurst is the size up to which a cell is copied in a moment, and so is rescued sooner.
 const lightBurst = 1 << 20
 
 // light reports whether a group is known to have next to nothing to copy.
@@ -26,7 +26,7 @@ func (v *view) bytes(id group.ID) (bytes int64) {
 	return bytes
 }
 
-// rescue returns desired voters with one new site if the present ones leave the group no voter to spare, and
+// rescue returns desired voters with one new site if a bare majority of the present ones is left, and
 // otherwise nil. One is enough for now, and copying waits for a failover that needs the same links.
 func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
 	id, current := group.ID(quorum.Group), quorum.Desired

@@ -7,8 +7,8 @@ import (
 	"example.com/kestrel/internal/core/replica/detector"
 )
 
-// After a region's loss every commit needs every survivor, so the slowest sets the pace for all heirs. Two jobs can be done by
-// either near voter: to push values, and to relay appends. The rule is that they go only to one that has run out of work.
+// After a region's loss, two jobs can be done by either voter beside
+// the heirs: to push values, and to relay appends. The rule is that they go only to one that has run out of work.
 //
 // Say that each has 20 MB of values, and the follower's machine is full. At 1.9 s the leader has sent its share, and says that it
 // is idle. The follower is still applying the deal, so it sends its subscribers there, and is given no appends to relay.
@@ -56,7 +56,7 @@ func (r *Replica) shareBurst() {
 	if caughtUp {
 		b.caughtUpAt = r.now
 	}
-	b.idle = caughtUp && !r.strained() && !r.server.PagesQueued()
+	b.idle = caughtUp && !r.strained() && !r.standsAside() && !r.server.PagesQueued()
 	for _, p := range r.peers {
 		if p.toldIdle != b.idle && r.now-p.heartbeatAt >= idleNewsGap && r.sameRegion(p.Site, r.Site) {
 			p.heartbeatDue = true
@@ -76,5 +76,5 @@ func (r *Replica) awaitsCopiedFrames() bool {
 }
 
 func (r *Replica) isIdleNeighbour(p *peer) bool {
-	return p.Heartbeat.Idle && r.now-p.HeardAt < detector.LateAfter && r.sameRegion(p.Site, r.Site) && r.couldLead(p)
+	return p.Heartbeat.Idle && !p.passedOver && r.now-p.HeardAt < detector.LateAfter && r.sameRegion(p.Site, r.Site) && r.couldLead(p)
 }

@@ -43,7 +43,7 @@ func (r *Replica) quorumRoom() int {
 	rooms := make([]int, 0, 8)
 	for _, p := range r.peers {
 		switch {
-		case !p.Heard() || !r.membership.Votes(p.Heartbeat.Replica):
+		case !p.Heard() || p.Site == r.passing.held || !r.membership.Votes(p.Heartbeat.Replica):
 		case p.Heartbeat.RoomKib == 0:
 			rooms = append(rooms, r.InflightBytes)
 		default:
@@ -80,7 +80,7 @@ func (r *Replica) firstCredit(nodes int) uint64 {
 func (r *Replica) heirNodes() int {
 	near := 0
 	for _, site := range r.survivors {
-		if r.sameRegion(site, r.Site) {
+		if r.sameRegion(site, r.Site) && site != r.passing.held {
 			near++
 		}
 	}

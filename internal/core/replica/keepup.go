@@ -33,6 +33,7 @@ const (
 type milestone struct {
 	index  uint64
 	volume int
+	at     time.Duration
 }
 
 // following is how a leader sees one voter keep up.
@@ -58,25 +59,41 @@ func (r *Replica) noteMilestone() {
 	if n := len(s.milestones); n > 0 && r.volume-s.milestones[n-1].volume < milestoneBytes {
 		return
 	}
-	if s.milestones = append(s.milestones, milestone{r.applied, r.volume}); len(s.milestones) > maxMilestones {
+	if s.milestones = append(s.milestones, milestone{r.applied, r.volume, r.now}); len(s.milestones) > maxMilestones {
 		s.milestones = slices.Delete(s.milestones, 0, maxMilestones/4)
 	}
 }
 
 // appliedAfter is about how many bytes a leader has applied after an index. Known is false if that is more than its milestones cover.
 func (r *Replica) appliedAfter(index uint64) (bytes int, known bool) {
-	all := r.steering.milestones
-	i, _ := slices.BinarySearchFunc(all, index, func(m milestone, index uint64) int { return cmp.Compare(m.index, index) })
+	all, i := r.steering.milestones, r.milestoneFrom(index)
 	if i == len(all) {
 		return 0, true
 	}
 	return r.volume - all[i].volume, i > 0
 }
 
+// lackedFor is about how long ago a leader applied the entry after an index, or less if it has applied little since.
+func (r *Replica) lackedFor(index uint64) time.Duration {
+	all, i := r.steering.milestones, r.milestoneFrom(index+1)
+	if i == len(all) {
+		return 0
+	}
+	return r.now - all[i].at
+}
+
+func (r *Replica) milestoneFrom(index uint64) int {
+	i, _ := slices.BinarySearchFunc(r.steering.milestones, index, func(m milestone, index uint64) int { return cmp.Compare(m.index, index) })
+	return i
+}
+
 // reviewFollowers runs at each of a leader's ticks, and takes the time since the last.
 func (r *Replica) reviewFollowers(elapsed time.Duration) {
 	for _, p := range r.peers {
 		f := &p.following
+		if p.passedOver && p.Site != r.passing.held && r.lackedFor(f.saved) < passedOverAfter {
+			p.passedOver = false
+		}
 		lag, known := r.appliedAfter(f.saved)
 		before := f.reached
 		if f.reached = r.volume - lag; !known {
@@ -88,7 +105,7 @@ func (r *Replica) reviewFollowers(elapsed time.Duration) {
 		}
 		f.rate = (3*f.rate + int(float64(max(f.reached-before, 0))/elapsed.Seconds())) / 4
 		f.mayLag = max(int(float64(f.rate)*(lagAllowed+r.distance(p.Site)).Seconds()), leastLagBytes)
-		catchesUp := lag > farBehind*f.mayLag && p.appends.Paced()
+		catchesUp := lag > farBehind*f.mayLag && p.appends.Paced() || p.passedOver
 		if f.rate < leastHeededRate || catchesUp || !r.worksWell(p) || !r.neededAfterALoss(p) {
 			f.mayLag = 0
 		}

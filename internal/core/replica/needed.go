@@ -66,11 +66,12 @@ func (r *Replica) awaitedBy(p *peer, keptAfter uint64) uint64 {
 
 // putsOffCopy reports whether the first request for a large copy now waits for a new checkpoint. The other voters
 // may have dropped the log after this replica's last one, but keep all that they have once they hear of the copy.
+// A follower's last one may be older than the leader's log, however small the state.
 // If that takes so long that the request is repeated, the last one will do.
 func (r *Replica) putsOffCopy(p *peer, request *wire.SnapshotRequest) bool {
 	repeated := p.opening != nil
 	p.opening = nil
-	if request.View != 0 || repeated || r.applied == r.table.saved.Index || r.footprint.live <= r.ChunkBytes {
+	if request.View != 0 || repeated || r.applied == r.table.saved.Index || r.footprint.live <= r.ChunkBytes && r.role == raft.StateLeader {
 		return false
 	}
 	p.opening = request

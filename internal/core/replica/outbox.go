@@ -114,7 +114,7 @@ func (r *Replica) batchDue(p *peer, batch replication.Batch) time.Duration {
 func (r *Replica) planBatches() {
 	var voters []*peer
 	for _, site := range r.membership.VoterSites {
-		if p := r.peer(site); p != nil && r.sound(r.membership.Seat(site), site) && r.caughtUp(p.Heartbeat.Replica) {
+		if p := r.peer(site); p != nil && r.sound(r.membership.Seat(site), site) && r.caughtUp(p.Heartbeat.Replica) && site != r.passing.held {
 			voters = append(voters, p)
 		}
 	}

@@ -41,7 +41,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.onSnapshotRequest(c, request.Snapshot, true)
 	case !r.seated() || r.detector.Stalled() || r.detector.Behind() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
-	case r.odd(), !request.Stale && r.CutFromLeader():
+	case r.odd(), r.passedOver(), !request.Stale && r.CutFromLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))
@@ -102,6 +102,9 @@ func (r *Replica) newReply(c serving.Caller, outcome wire.Reply_Outcome, body []
 	r.noteEmbargo(reply)
 	if c.Sequence != 0 {
 		r.describeBeat(reply)
+		reply.PassedOver = r.passing.held
+	} else if outcome == wire.Reply_UNAVAILABLE && r.standsAside() {
+		reply.PassedOver = r.Site
 	}
 	r.streams.Describe(reply, r.credit())
 	if c.MembersIndex < r.membership.Index {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/kestrel/internal/core/order"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -24,12 +25,15 @@ const firstChunkBytes, leastChunkBytes = 64 << 10, 4 << 10
 // last into the next generation on its disk, so memory stays bounded and its old state stays whole until the
 // one write that switches generations.
 type snapshots struct {
-	views []*openView
-	fetch *fetch
+	views    []*openView
+	fetch    *fetch
+	leftover leftover
 	// slowness is by how much the last chunk took longer than it should.
 	slowness time.Duration
 	// diskFullUntil is set when a copy has used up the disk, or would not fit in memory.
 	diskFullUntil time.Duration
+	// leaderOnlyUntil is set when a copy begins at a follower. If another is soon needed, that one has not done.
+	leaderOnlyUntil time.Duration
 }
 
 type openView struct {
@@ -61,6 +65,12 @@ type fetch struct {
 	waiting *wire.Checkpoint
 	// orphaned says that the source has started again, and so no longer has the view.
 	orphaned bool
+	// announced is the index of the leader's checkpoint. paused says that the request waits here, and has not been sent.
+	announced uint64
+	paused    bool
+	// copied counts the bytes of its chunks.
+	copied int
+	chore  order.Chore
 }
 
 // follows reports whether a chunk is the next that the copy lacks.
@@ -133,10 +143,15 @@ func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvag
 	view.usedAt = r.now
 	chunk := &wire.SnapshotChunk{View: id, From: request.From, Checkpoint: view.Checkpoint()}
 	size, limit := 0, min(r.ChunkBytes, cmp.Or(int(request.Bytes), r.ChunkBytes))
+	known := unpackDigests(request.Known)
 	view.Scan(string(request.From), func(key string, value []byte) bool {
-		if size >= limit {
+		if size >= limit || len(request.KnownUntil) > 0 && key >= string(request.KnownUntil) {
 			chunk.Next = []byte(key)
 			return false
+		}
+		if kept := known.find(key, value); kept != nil {
+			chunk.Kept = append(chunk.Kept, kept...)
+			return true
 		}
 		chunk.Keys = append(chunk.Keys, []byte(key))
 		chunk.Values = append(chunk.Values, bytes.Clone(value))
@@ -185,8 +200,9 @@ func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm() || r.Fetching()) {
 		return
 	}
+	r.shelveFetch()
 	r.snapshots.fetch = &fetch{
-		site: from, leader: announcement.GetFrom(), term: announcement.GetTerm(),
+		site: r.chooseSource(from), leader: announcement.GetFrom(), term: announcement.GetTerm(), announced: announcement.GetIndex(),
 		request: &wire.SnapshotRequest{Bytes: firstChunkBytes}, wantedAt: r.now, heardAt: r.now, appended: r.appended,
 	}
 	if leader := r.peer(from); leader != nil {
@@ -207,7 +223,7 @@ func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 
 // abandonFetch frees what has been copied.
 func (r *Replica) abandonFetch() {
-	r.snapshots.fetch = nil
+	r.snapshots.fetch, r.snapshots.leftover = nil, leftover{}
 	r.Disk.Save(StateWrite{Generation: r.identity.Generation + 1, Clear: true}, func() {})
 }
 
@@ -235,7 +251,11 @@ func nextChunkBytes(last int, took time.Duration) uint32 {
 
 func (r *Replica) askForChunk() {
 	f := r.snapshots.fetch
+	if f.paused = !r.mayAsk(); f.paused {
+		return
+	}
 	f.askedAt = r.now
+	r.nameKnown(f.request)
 	r.send(f.site, PathBulk, &wire.Envelope{SnapshotRequest: f.request})
 }
 
@@ -268,9 +288,10 @@ func (r *Replica) writeChunk() {
 		return
 	}
 	f.index = chunk.Checkpoint.Index
+	f.copied += chunk.SizeVT()
 	took := r.now - f.wantedAt
 	r.snapshots.slowness = min(max(took-chunkTime, 0), slowestChunk)
-	write := StateWrite{Generation: r.identity.Generation + 1, Clear: len(chunk.From) == 0}
+	write := StateWrite{Generation: r.identity.Generation + 1, Clear: len(chunk.From) == 0 && r.snapshots.leftover.until == "", Changes: r.outdated(chunk)}
 	for i, key := range chunk.Keys {
 		write.Changes = append(write.Changes, Change{string(key), append([]byte{}, chunk.Values[i]...)})
 	}
@@ -330,30 +351,43 @@ func (r *Replica) reviewStaged() {
 }
 
 func (r *Replica) finishInstall() {
-	r.snapshots.fetch = nil
+	f := r.snapshots.fetch
+	r.snapshots.fetch, r.snapshots.leftover = nil, leftover{}
 	must(r.load())
 	r.abandonProposals()
 	r.server.Reloaded()
-	r.Logger.Info("installed a snapshot", "index", r.applied)
+	r.Logger.Info("installed a snapshot", "index", r.applied, "from", f.site, "bytes", f.copied)
+}
+
+// reviewFetch looks at a copy that waits for its next chunk.
+func (r *Replica) reviewFetch(f *fetch) {
+	switch s := &r.snapshots; {
+	case f.orphaned || r.sourceIsLost():
+		r.shelveFetch()
+	case f.paused:
+		f.wantedAt, f.heardAt = r.now, r.now
+		r.askForChunk()
+	case r.now-f.heardAt > snapshotPatience+2*s.slowness:
+		// The source may be gone, or the link too slow for even one chunk.
+		if source := r.peer(f.site); source != nil && source.Heard() && source.Heartbeat.Leading {
+			s.slowness = min(s.slowness+chunkRetry, slowestChunk)
+		}
+		r.abandonFetch()
+	case r.now-f.askedAt > chunkRetry+2*s.slowness:
+		// The first answer may only be slow, and the next chunk would wait behind the second.
+		f.request.Bytes, f.request.Ahead = leastChunkBytes, 0
+		r.askForChunk()
+	}
 }
 
 func (r *Replica) tickSnapshots() {
 	r.closeViews(r.now - snapshotPatience)
 	r.reviewStaged()
+	if s := &r.snapshots; s.fetch == nil && s.leftover.until != "" && r.now-s.leftover.since > snapshotPatience {
+		r.abandonFetch()
+	}
 	if f := r.snapshots.fetch; f != nil && !f.writing && !f.staged {
-		if s := &r.snapshots; f.orphaned {
-			r.abandonFetch()
-		} else if r.now-f.heardAt > snapshotPatience+2*s.slowness {
-			// The source may be gone, or the link too slow for even one chunk.
-			if source := r.peer(f.site); source != nil && source.Heard() && source.Heartbeat.Leading {
-				s.slowness = min(s.slowness+chunkRetry, slowestChunk)
-			}
-			r.abandonFetch()
-		} else if r.now-f.askedAt > chunkRetry+2*s.slowness {
-			// The first answer may only be slow, and the next chunk would wait behind the second.
-			f.request.Bytes, f.request.Ahead = leastChunkBytes, 0
-			r.askForChunk()
-		}
+		r.reviewFetch(f)
 	}
 	if r.role != raft.StateLeader {
 		return

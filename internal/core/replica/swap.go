@@ -65,14 +65,14 @@ func (r *Replica) givenUp(site string) bool {
 	if p == nil {
 		return false
 	}
-	return p.SilentFor() >= benchAfter && !p.Heard() && !p.BeyondLink() || site == r.detector.LastLeader() && r.succeedsLostRegion()
+	return p.SilentFor() >= benchAfter && !p.Heard() && !p.BeyondLink() || site == r.election.forsaken && r.succeedsLostRegion()
 }
 
 // succeedsLostRegion reports whether a new leader of six voters has taken over from a region that is silent. It
 // benches the former leader at once, before the heirs' first writes come. Its election has shown that a majority misses that one.
 func (r *Replica) succeedsLostRegion() bool {
-	former := r.detector.LastLeader()
-	if len(r.membership.Voters) != 6 || r.now-r.steering.ledSince > benchAfter || r.sameRegion(former, r.Site) {
+	former := r.election.forsaken
+	if len(r.membership.Voters) != 6 || former == "" || r.now-r.election.forsakenAt > benchAfter || r.sameRegion(former, r.Site) {
 		return false
 	}
 	return !slices.ContainsFunc(r.peers, func(p *peer) bool {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
 )
 
 // When a region is lost, each heir sends its first writes to all the surviving voters, and the new leader only orders
@@ -34,6 +35,19 @@ func (c *Caller) learnSurvivors(g *groupState, sites []string) {
 	c.Network.Prepare(g.id, g.survivors)
 }
 
+// learnPassedOver takes the subscriptions from a voter that the burst does without, and reports whether there were any.
+func (c *Caller) learnPassedOver(g *groupState, from string, reply *wire.Reply) bool {
+	if reply.Sequence != 0 && reply.PassedOver != g.passedOver {
+		g.passedOver = strings.Clone(reply.PassedOver)
+	}
+	v := g.voter(reply.PassedOver)
+	if v == nil {
+		return false
+	}
+	v.asideUntil = c.now.Add(asideFor)
+	return v.site != from && c.desert(g, v)
+}
+
 // ownSurvivor is the near survivor from which this site should get its values, or nil. A leader that sends no
 // first writes has room on its link for a share of them. To lack a leader for an election does not make one unfit for that.
 func (c *Caller) ownSurvivor(u *Subscription) *voter {
@@ -41,7 +55,7 @@ func (c *Caller) ownSurvivor(u *Subscription) *voter {
 	c.refreshVoters(g)
 	var near []*voter
 	for _, site := range g.survivors {
-		if v := g.voter(site); v != nil && v.region == c.Surroundings.RegionOf(c.Site) {
+		if v := g.voter(site); v != nil && v.region == c.Surroundings.RegionOf(c.Site) && !c.now.Before(v.asideUntil) {
 			near = append(near, v)
 		}
 	}
@@ -70,7 +84,7 @@ func (c *Caller) copiedTo(g *groupState, f *frame) (sites []string) {
 	}
 	g.copiedBytes += f.weight - len(f.operations)*limits.OperationWeight
 	for _, site := range g.survivors {
-		if site != s.to.site && c.Network.Connected(site) && c.windowAllows(g, site) {
+		if site != s.to.site && site != g.passedOver && c.Network.Connected(site) && c.windowAllows(g, site) {
 			sites = append(sites, site)
 		}
 	}

@@ -165,7 +165,7 @@ func (c *Caller) server(u *Subscription) *voter {
 		return own
 	}
 	penalty := func(v *voter) int {
-		if v == u.left {
+		if v == u.left || c.now.Before(v.asideUntil) {
 			return 1
 		}
 		return 0
@@ -175,7 +175,7 @@ func (c *Caller) server(u *Subscription) *voter {
 		return best
 	}
 	for _, v := range g.voters {
-		if v.usable(c.now) && v.roundTrip == best.roundTrip && v.via == "" && v != u.left && !g.mayLead(v) {
+		if v.usable(c.now) && v.roundTrip == best.roundTrip && v.via == "" && penalty(v) == 0 && !g.mayLead(v) {
 			return v
 		}
 	}

@@ -44,6 +44,8 @@ type voter struct {
 	// unfit says that the replica has no leader, is catching up or does not exist.
 	unfit     bool
 	restUntil time.Time
+	// Until asideUntil it is the last choice for subscriptions.
+	asideUntil time.Time
 }
 
 // lateAt is when the answer to something sent at a given time is late.
@@ -98,6 +100,8 @@ type groupState struct {
 	copiedSince time.Time
 	// copyAll is what the last page said.
 	copyAll bool
+	// passedOver is the voter that the leader's last answer said to send no copies.
+	passedOver string
 
 	queue         queue
 	stream        stream
@@ -190,6 +194,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 		g.stream.window = int(min(reply.Window, maxWindow))
 	}
 	g.stream.firsts.learn(reply, now)
+	news = c.learnPassedOver(g, site, reply) || news
 	for _, peer := range reply.Status.GetPeers() {
 		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > presumedDeadAfter {
 			v.missedAt, news = now, news || now.Sub(v.missedAt) > presumedDeadAfter

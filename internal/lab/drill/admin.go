@@ -50,9 +50,10 @@ func (d *Drill) awaitRest(began time.Time, limit time.Duration) {
 	}))
 }
 
-// awaitRepair lets the fault last until, at one moment, every group has five voters that are heard and current, none of them dead.
+// awaitRepair lets the fault last until, at one moment, every group has all its voters, which are heard and current and not dead.
+// It notes when each first had one to spare, and when five.
 func (o outage) awaitRepair(dead sites) {
-	o.Progress("waiting for five voters in every group")
+	o.Progress("waiting for all voters in every group")
 	isDead := func(site string) bool { return slices.Contains(dead, o.number[site]) }
 	for {
 		err := o.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
@@ -60,6 +61,15 @@ func (o outage) awaitRepair(dead sites) {
 			if len(status.GetGroups()) == 0 {
 				return errors.Join(errors.New("no status"), err)
 			}
+			note := func(seconds *float64, lacks func(*kestrelv1.GroupStatus) bool) {
+				if *seconds == 0 && !slices.ContainsFunc(status.Groups, lacks) {
+					*seconds = o.age().Round(100 * time.Millisecond).Seconds()
+				}
+			}
+			note(&o.result.SlackSeconds, func(g *kestrelv1.GroupStatus) bool { return g.Leader == "" || g.Slack < 1 })
+			note(&o.result.FiveVotersSeconds, func(g *kestrelv1.GroupStatus) bool {
+				return g.Leader == "" || len(g.Voters)-len(g.Absent) < fullStrength
+			})
 			for _, group := range status.Groups {
 				if weakened(group, max(fullStrength, len(o.cells[0].Voters))) || slices.ContainsFunc(group.Voters, isDead) {
 					return fmt.Errorf("%v", group)
@@ -68,7 +78,7 @@ func (o outage) awaitRepair(dead sites) {
 			return nil
 		})
 		if err == nil {
-			o.result.FiveVotersSeconds = o.age().Round(100 * time.Millisecond).Seconds()
+			o.result.RepairedSeconds = o.age().Round(100 * time.Millisecond).Seconds()
 			return
 		}
 		if o.age() > repairTimeout || !o.sleep(repairPoll) {

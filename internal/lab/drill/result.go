@@ -66,6 +66,8 @@ type Result struct {
 
 	SetUpSeconds      float64        `json:"set_up_s,omitempty"`
 	Rest              *Rest          `json:"rest,omitempty"`
+	SlackSeconds      float64        `json:"slack_s,omitempty"`
+	RepairedSeconds   float64        `json:"repaired_s,omitempty"`
 	FiveVotersSeconds float64        `json:"five_voters_s,omitempty"`
 	Balance           *Balance       `json:"balance,omitempty"`
 	Evacuation        *Evacuation    `json:"evacuation,omitempty"`
@@ -141,7 +143,7 @@ func (r *Result) Rows() (rows []Row) {
 	spread("Failback after the return", r.Failback)
 	spread("Handoff gap", r.HandoffGap)
 	spread("Acquires refused after", r.AcquiresRefused)
-	add(r.FiveVotersSeconds > 0, "Five voters again", "%v s", r.FiveVotersSeconds)
+	add(r.RepairedSeconds > 0, "Repair", "slack after %v s, five voters after %v s, all after %v s", r.SlackSeconds, r.FiveVotersSeconds, r.RepairedSeconds)
 	rows = append(rows, r.Balance.rows()...)
 	rows = append(rows, r.Evacuation.rows()...)
 	rows = append(rows, r.Overload.rows()...)

@@ -10,6 +10,9 @@ import (
 // With round trips of queuedRoundTrip no answer is in time for queuedTTL, and the voters still keep their leaders.
 const queuedRoundTrip, queuedTTL = time.Second, 1200 * time.Millisecond
 
+// secondRegionAfter is how long repair has before the next region is lost.
+const secondRegionAfter = 30 * time.Second
+
 // queueEverywhere makes every session late although no voter is, as a full machine does. A delay stands for
 // their queues, since it is the same on any machine. It grows by steps, so that nothing falls silent.
 func (d *Drill) queueEverywhere() {
@@ -93,6 +96,27 @@ var regionScenarios = []Scenario{
 			d.setCPU(voters, d.SiteLimits.CPU)
 			d.settle()
 			d.queueEverywhere()
+		},
+	},
+	{
+		Name:    "second-region",
+		Summary: "A region goes dark, and 30 s later another: every cell must have been repaired in time to fail over again",
+		Tune:    fiveRegions,
+		Demand:  someFailover,
+		Play: func(d *Drill) {
+			first := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0)})
+			restoreFirst := d.darken(0)
+			first.awaitFailover()
+			d.sleep(secondRegionAfter - first.age())
+			second := d.begin(check.Fault{Name: "region r1 goes dark too", Silenced: d.region(0, 1)})
+			restoreSecond := d.darken(1)
+			second.awaitFailover()
+			// The first region's records count once, from the first fault.
+			second.fault().Silenced = d.region(1)
+			restoreSecond()
+			restoreFirst()
+			second.end()
+			first.end()
 		},
 	},
 	{

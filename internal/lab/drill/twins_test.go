@@ -19,7 +19,7 @@ var (
 var (
 	quickTwins = []string{"region-cut", "pause-site", "node-dies", "blackout"}
 	otherTwins = []string{
-		"region-dark", "two-regions-down", "heirs-die", "burst-crash", "burst-reboot", "burst-reboot-of-six", "dark-then-reboot",
+		"region-dark", "two-regions-down", "second-region", "heirs-die", "burst-crash", "burst-reboot", "burst-reboot-of-six", "dark-then-reboot",
 		"region-deaf", "region-mute", "backbone-split", "link-cut", "flapping", "no-majority", "blips",
 		"site-dies", "sponsors-die", "pause-owner", "pause-leader", "parents-stopped", "controller-crash",
 		"empty-disks", "old-disks", "crash-all", "power-cut", "stalled-disks", "corrupt-disks", "clocks-apart",

@@ -46,6 +46,8 @@ type ledger struct {
 	calledAt, changeBeganAt, changeSentAt time.Duration
 	// benched is how many voters the log has fewer than it began with, and toBeBenched the same once a joint membership has ended.
 	benched, toBeBenched int
+	// keysCopied counts those that each site has sent in copies of the state.
+	keysCopied map[string]int
 }
 
 // A change of voters counts as no longer than this. Beyond it, faults have held the change up.
@@ -90,6 +92,7 @@ func (t *ledgerTable) Delete(key string) {
 func (w *world) newLedger(cell int) *ledger {
 	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, membership: &wire.Membership{}, calledAt: permit.Never}
 	l.table.values, l.sentAt = map[string][]byte{}, map[position]time.Duration{}
+	l.keysCopied = map[string]int{}
 	if w.directories {
 		l.machine, l.atlas = directory.NewMachine(cellID(cell)), newAtlas(cell)
 	} else {
@@ -111,7 +114,10 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 	l.holders[position{entry.GetTerm(), entry.GetIndex()}] |= 1 << s.number
 }
 
-func (l *ledger) noteSent(envelope *wire.Envelope) {
+func (l *ledger) noteSent(from string, envelope *wire.Envelope) {
+	if chunk := envelope.SnapshotChunk; chunk != nil {
+		l.keysCopied[from] += len(chunk.Keys)
+	}
 	l.w.counts.Consignments += len(envelope.Consignments)
 	l.w.counts.Supplied += len(envelope.Supplied)
 	if envelope.RecoveryElection != nil {

@@ -33,6 +33,8 @@ func (s *Sender) SetTime(now time.Duration) { s.now = now }
 type Outbox struct {
 	sender *Sender
 	peer   *detector.Peer
+	// held keeps all that is queued from leaving.
+	held bool
 	queue
 	detour
 	catchUp
@@ -74,7 +76,7 @@ func (o *Outbox) Add(message *raftpb.Message) {
 		o.entriesSince = o.sender.now
 	}
 	o.bytes += entryBytes(message)
-	waits := o.bytes >= BatchBytes && (o.Paced() || o.backedUp())
+	waits := o.bytes >= BatchBytes && (o.held || o.Paced() || o.backedUp())
 	o.urgent = o.urgent || message.GetType() != raftpb.MsgApp
 	if n := len(o.messages); n == 0 || waits || !merge(o.messages[n-1], message) {
 		o.messages = append(o.messages, message)
@@ -113,6 +115,9 @@ func merge(first, second *raftpb.Message) bool {
 	return false
 }
 
+// Hold has the appends wait, or lets them go again.
+func (o *Outbox) Hold(held bool) { o.held = held }
+
 // Hurry makes what waits urgent.
 func (o *Outbox) Hurry() { o.urgent = len(o.messages) > 0 }
 
@@ -121,6 +126,9 @@ func (o *Outbox) Discard() { o.queue = queue{} }
 
 // Flush sends what is due, and returns when the rest will be. dueAt says when a batch that is not full should leave.
 func (o *Outbox) Flush(dueAt func(Batch) time.Duration) time.Duration {
+	if o.held {
+		return never
+	}
 	if o.Paced() {
 		return o.sendPaced()
 	}
