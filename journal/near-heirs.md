@@ -13,7 +13,7 @@ Heirs were chosen by their distance from the cell's leader, which makes first wr
 | **The leader names *vicinities*: a region's ended owners with their sites, and the heirs that count as near** | Chosen. The deal orders heirs by that, and then as before, so bundles and room work as they did |
 
 The danger is an heir that is dying with its neighbour. It used to be protected by its distance, or to get a small share, and would now get everything. So an heir is near only if its trouble would have shown:
-it is not missed, its TTL is no longer than the owner's, its region's voters are not all silent, and no owner there is cut off. A large burst ignores the site, since one node would be its limit.
+it is not missed, its TTL is no longer than the owner's, its region's voters are not all silent, and no owner there is cut off. From 1,024 records on the site is ignored, since one node would be the limit.
 
 The cell also needs standbys in the owner's region. A region now stands by for two of its controllers wherever it holds 1/32 of a cell's records in the pool.
 Without that share, the odd handoff would make every region stand by with every cell.

@@ -78,6 +78,7 @@ That was not traced. By reading, a node that asks has to find and dial the cell'
 - A window that is the larger of 8 MB and what was lately written does not double: after the first round trip the two are equal.
 - Equal queues are not enough. The slow heir was topped up to the others' level in each round, and the burst ended as it worked off the last. Weights by what it has written ended that.
 - Heirs need not write, and one that does not would have held the first window for 1.3 s. Its node now reports the delivery, behind any first writes.
+  One such heir was then dealt 36 MB in 0.61 s, where all at once takes a commit.
 - A deal that waits for room for 128 records never gave out a burst's last few if heirs were stuck. A seeded test of reads found that.
 - A first test put 64 MB on virtual links of 100 Mbit/s. It dropped millions of packets and failed with either build, for 2 to 6 minutes a run, and told nothing.
 
@@ -86,5 +87,6 @@ That was not traced. By reading, a node that asks has to find and dial the cell'
 - **A slow heir keeps its part of the first window.** In a burst of under 10 MB, that is all that it gets, and only its load before the fault lessens it.
 - **A cell that is short of room has no window.** Surveyors move room only for records that a deal has passed over, and then just enough, so there would be no choice of heirs. Waiters still go first.
   Capacity is still [divided among cells in advance](calling-for-room.md). To offer the same room to several cells needs a way to give back the excess, and this design has none.
+- The records of a crashed or closed session have no window. Nor do those of an expiry that a follower proposes, since the leader does not know how long they have waited.
 - A wanted record does not pass others in the cell's log, or in a node's queue of first writes.
 - Unwritten records from an earlier failover count against their site when heirs are compared.

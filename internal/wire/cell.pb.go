@@ -7524,7 +7524,7 @@ func (x *Deal_Heir) GetWeight() uint32 {
 	return 0
 }
 
-// Vicinity is one region's part in a failover: its ended owners with their sites, and the heirs that their records go to first.
+// Vicinity is one region's part in a failover: its ended owners with their sites, which may be blank, and the heirs that their records go to first.
 type Deal_Vicinity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owners        []uint64               `protobuf:"fixed64,3,rep,packed,name=owners,proto3" json:"owners,omitempty"`

@@ -19,8 +19,8 @@ const (
 	maxDeals = 64
 	// Deals may find no heir for orphans, and are then repeated. So at most this many are tried at once.
 	maxOrphansDealt = 16 * lease.DealRecords
-	// So many records are worth dealing by the heirs' spare time. Fewer cost any machine little, and are shared evenly.
-	leastWeighed = 1024
+	// So many records are worth spreading by the heirs' spare time. Fewer cost any one machine little.
+	manyRecords = 1024
 	// An heir's share would be nothing at this load, which is a little above any that a node reports.
 	boundlessLoad = 120
 	// roomPatience lets a surveyor find that its first promise of room is unused, and make another.
@@ -112,7 +112,7 @@ func (c *Cell) deal(records int, anyPool bool, near vicinities) *wire.Deal {
 	for _, heir := range candidates {
 		if c.joinVicinity(near, heir.Session, heir.tier) || all || named[heir.Pool] < heirsPerPool || room[heir.Pool] < records {
 			entry := &wire.Deal_Heir{Session: uint64(heir.ID), Tier: heir.tier}
-			if records >= leastWeighed && c.state.Paces() {
+			if records >= manyRecords && c.state.Paces() {
 				entry.Weight = bySpareTime(heir.Capacity, heir.Load)
 			}
 			deal.Heirs = append(deal.Heirs, entry)
@@ -120,7 +120,7 @@ func (c *Cell) deal(records int, anyPool bool, near vicinities) *wire.Deal {
 			room[heir.Pool] += heir.Room
 		}
 	}
-	deal.Vicinities = near.withHeirs()
+	deal.Vicinities = near.withHeirs(records)
 	deal.Abridged = len(deal.Heirs) < len(candidates)
 	return deal
 }

@@ -109,12 +109,13 @@ func (c *Cell) keepPace(deal *wire.Deal, expiries []*wire.SessionRound, due int)
 	if c.now >= max(p.loggedAt, p.beganAt)+paceLogGap {
 		c.logPace("dealing a burst", uptake, window)
 	}
-	deal.Outstanding = uint32(c.state.Outstanding())
 	if len(expiries) > 0 {
 		deal.Busiest = uint32(p.first / busyShare)
 	}
 	if uptake.Written > uptake.Lying {
 		c.weighByUptake(deal.Heirs, uptake.WrittenAt)
+		// Without those weights, a window that grew would grow as much for the slowest heir as for any.
+		deal.Outstanding = uint32(c.state.Outstanding())
 	}
 	unsettled, orphans := c.state.Backlog()
 	reached := window + max(c.state.Unwritten()-excused, 0) + c.state.Awaited(sessionsOf(expiries)) + len(deal.First)

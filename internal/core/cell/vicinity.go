@@ -77,10 +77,13 @@ func (c *Cell) regionWentDark(site string) bool {
 	return dark
 }
 
-// withHeirs lists, for a deal, those that have any.
-func (regions vicinities) withHeirs() (listed []*wire.Deal_Vicinity) {
+// withHeirs lists those that have any, for a deal of so many records. One site would be slower with many than its region is.
+func (regions vicinities) withHeirs(records int) (listed []*wire.Deal_Vicinity) {
 	for _, region := range slices.Sorted(maps.Keys(regions)) {
 		if v := regions[region]; len(v.Heirs) > 0 {
+			if records >= manyRecords {
+				clear(v.Sites)
+			}
 			listed = append(listed, &v.Deal_Vicinity)
 		}
 	}

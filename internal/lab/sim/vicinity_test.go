@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -51,4 +52,25 @@ func TestARecordStaysNearItsOwnerUnlessThatWouldDelayIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestManyRecordsAreSpreadBeyondTheirOwnersSite(t *testing.T) {
+	fleet := threeRegions()
+	fleet.sitesPerRegion = 3
+	scriptIn(t, fleet, 1, func(s scene) {
+		owner := s.addController(s.byName["C2"], &wire.Controller{Name: "owner", Pool: "pool"}, 0)
+		s.take(owner)
+		s.hoard(owner, 1100)
+		for _, site := range s.at("A3", "C2", "C3") {
+			s.addController(site, &wire.Controller{Name: "standby", Pool: "pool"}, 2000)
+		}
+		s.runFor(12 * time.Second)
+		owner.die()
+		s.runFor(3 * time.Second)
+		held := map[string]int{}
+		for i := range 1100 {
+			held[s.cell.query(&wire.Query{Kind: &wire.Query_Get{Get: fmt.Sprintf("a/z%d", i)}}).Records[0].Owner]++
+		}
+		require.InDeltaMapValues(t, map[string]int{"standby@C2": 550, "standby@C3": 550}, held, 50)
+	})
 }
