@@ -130,22 +130,20 @@ func (s *State) accept(r *record) {
 		r.provisional = false
 		return
 	}
-	stranger := r.takenByStranger()
-	final := func(g *wire.Provisional) parts {
-		switch {
-		case stranger && !g.Current:
-			return 0
-		case !vouches:
-			return allParts &^ poolPart
-		}
-		return allParts
+	if r.takenByStranger() {
+		s.hear(r)
+		return
 	}
-	open := func(g *wire.Provisional) bool { return g.Current || partsOf(g)&final(g) != 0 }
+	final := allParts
+	if !vouches {
+		final &^= poolPart
+	}
+	open := func(g *wire.Provisional) bool { return g.Current || partsOf(g)&final != 0 }
 	if r.pending != nil && r.pending.Rejoins == nil && !slices.ContainsFunc(r.pending.Grants, open) {
 		return
 	}
 	s.hear(r)
-	shared := func(g *wire.Provisional) bool { return g.FirstFence != 0 && partsOf(g)&final(g)&sharedParts != 0 }
+	shared := func(g *wire.Provisional) bool { return g.FirstFence != 0 && partsOf(g)&final&sharedParts != 0 }
 	if slices.ContainsFunc(r.pending.GetGrants(), shared) || r.rejoins() && !r.recalled {
 		for _, mate := range s.leavingLot(r) {
 			if mate != r && mate.pending != nil {
@@ -158,7 +156,7 @@ func (s *State) accept(r *record) {
 			acceptParts(p.Grants, len(p.Grants)-1, allParts)
 		}
 		for _, g := range p.Grants {
-			dropParts(g, final(g))
+			dropParts(g, final)
 		}
 		if !r.recalled {
 			p.Rejoins = nil
@@ -172,6 +170,9 @@ func (s *State) accept(r *record) {
 func (r *record) takenByStranger() bool {
 	grants := r.pending.GetGrants()
 	if len(grants) == 0 || r.owner.acquire != 0 || r.pool != r.owner.Controller.Pool {
+		return false
+	}
+	if g := currentOf(r.pending); g != nil && g.Pool != nil {
 		return false
 	}
 	callers := func(g *wire.Provisional) bool { return g.Caller != "" && g.Caller == r.owner.origin }
@@ -192,7 +193,7 @@ func (s *State) repool(r *record) {
 }
 
 // acceptWith changes a record's list as a mate with another list is accepted.
-func acceptWith(r *record, p, mates *wire.Pending, final func(*wire.Provisional) parts) {
+func acceptWith(r *record, p, mates *wire.Pending, final parts) {
 	for _, g := range mates.GetGrants() {
 		i := ofStep(p, g)
 		switch {
@@ -200,7 +201,7 @@ func acceptWith(r *record, p, mates *wire.Pending, final func(*wire.Provisional)
 		case p.Grants[i].Acquire == 0, p.Grants[i].Acquire == g.Acquire && g.Current:
 			acceptParts(p.Grants, i, allParts)
 		default:
-			acceptParts(p.Grants, i, sharedParts&final(g))
+			acceptParts(p.Grants, i, sharedParts&final)
 		}
 	}
 	if mates.GetRejoins() != nil && !r.recalled && !r.gathering {
