@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,7 +152,9 @@ func (l *Load) SetUp(ctx context.Context) error {
 		if err := retry(ctx, func() error { return c.open(ctx) }); err != nil {
 			return err
 		}
-		return demand.Each(ctx, len(c.own), width, func(i int) error {
+		// A controller with more records has more in flight, so that all take about as long.
+		share := float64(len(c.own)) * float64(l.keys.count()) / float64(max(l.Workload.Records, 1))
+		return demand.Each(ctx, len(c.own), max(1, int(math.Round(share*float64(width)))), func(i int) error {
 			return retry(ctx, func() error {
 				held, err := c.acquire(ctx, c.own[i], 0, 0)
 				if err == nil {
