@@ -14,6 +14,8 @@ type waits struct {
 	longest, before, since time.Duration
 	// The node is pressed until some time, and expects waits of at least so long.
 	pressedUntil, expected time.Duration
+	// Until sharedUntil, its neighbours are answered as late as it is.
+	sharedUntil time.Duration
 }
 
 const (
@@ -57,18 +59,24 @@ func (h *Holder) ExpectWaits(now, longest, expected time.Duration) {
 	h.waits.pressedUntil = now + touchEvery
 }
 
+// ShareLateness says that the node's neighbours are as late as it is. Its sessions then ask for at least the period that lets them renew half as often.
+func (h *Holder) ShareLateness(now time.Duration) { h.waits.sharedUntil = now + touchEvery }
+
 // Waited reports whether a renewal or its answer has lately been held up.
 func (h *Holder) Waited(now time.Duration) bool { return h.waits.recent(now) > 0 }
 
 // patienceAt is the silence that the session's sponsors are asked to allow, or zero for its TTL.
 func (s *session) patienceAt(now time.Duration) time.Duration { return max(s.pressed, s.earnedAt(now)) }
 
-// patienceFor is what the node asks for a session with some TTL, or zero if it is not pressed.
+// patienceFor is what the node asks for a session with some TTL, or zero for nothing more.
 func (w *waits) patienceFor(now, ttl time.Duration) time.Duration {
-	if now >= w.pressedUntil {
-		return 0
+	switch {
+	case now < w.pressedUntil:
+		return min(ttl+max(period, crowdFactor*max(w.recent(now), w.expected)), mostPatience)
+	case now < w.sharedUntil:
+		return min(ttl+period, mostPatience)
 	}
-	return min(ttl+max(period, crowdFactor*max(w.recent(now), w.expected)), mostPatience)
+	return 0
 }
 
 // earnedAt is the patience that the session's own gaps have earned.

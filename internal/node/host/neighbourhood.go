@@ -17,6 +17,9 @@ func (p *holder) compare(now time.Duration) {
 			p.ToNode(site.Name, &wire.RenewalMessage{Load: wire.RenewalMessage_ASKED})
 		}
 	}
+	if p.neighbours.Shared(now) {
+		p.core.ShareLateness(now)
+	}
 	if reading.Pressed(p.core.Waited(now)) {
 		p.core.ExpectWaits(now, reading.Longest, reading.Expected())
 	}
