@@ -1688,7 +1688,7 @@ func (x *RevertRequest) GetStep() *RevertStep {
 // RevertStep has at most 1,024 records and 4 MiB of values. It may be repeated.
 //
 // No record is changed while its owner believes in its lease. A step therefore borrows the records: it recalls them with their bundles, and
-// keeps those that are released for their owners. They return under new fences when a step says so, or 5 s after the last that named them.
+// keeps those that are released for their owners. They return under new fences when a step says so, or 2.5 to 5 s after the last that named them.
 type RevertStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`

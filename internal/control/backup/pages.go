@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/apiwire"
@@ -151,6 +152,10 @@ func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePage
 		page.Hosts = withNameless(page.Hosts)
 	}
 	for _, r := range request.Page.Records {
+		// A voter of 0.7.0 would keep a record that the others delete.
+		if r.Expiry != nil && k.Maps.Atlas().Format() < replica.Format080 {
+			return nil, invalidf("%s has an expiry, which needs the format of 0.8.0: run 'kestrel admin finish-upgrade', and then this command again", r.Key)
+		}
 		page.Fence = max(page.Fence, r.Fence)
 		page.Records = append(page.Records, &wire.SavedRecord{
 			Key: r.Key, Value: r.Value, Version: r.Version, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Origin: r.Origin, LastOwner: r.Lot,

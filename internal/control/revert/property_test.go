@@ -141,11 +141,16 @@ func TestGoingBackToAMomentGivesWhatAPlainBackupOfItHolds(t *testing.T) {
 			before := w.records("")
 
 			for _, kind := range []int{0, 2} {
-				var command sync.WaitGroup
-				longer := time.Duration(w.random.IntN(500)) * time.Millisecond
-				command.Go(func() { killAfterLines(t, w.Command(w.revertArgs("", at, "--rate", "50")...), 2, longer) })
+				var killer sync.WaitGroup
+				command, longer := w.Command(w.revertArgs("", at, "--rate", "20")...), time.Duration(w.random.IntN(1000))*time.Millisecond
+				killer.Go(func() {
+					startUntilProgress(t, command)
+					time.Sleep(longer)
+					_ = command.Process.Kill() // It may have finished.
+					_ = command.Wait()
+				})
 				w.fault(kind)
-				command.Wait()
+				killer.Wait()
 			}
 			t.Log(len(want), "records;", w.Expect(0, "reverted", w.revertArgs("", at)...))
 			require.Equal(t, want, w.plainBackup(contents))

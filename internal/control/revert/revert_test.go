@@ -3,18 +3,22 @@ package revert_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/control/backupfile"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 func TestARevertUndoesChangesCreationsAndDeletesAndKeepsOwners(t *testing.T) {
@@ -226,15 +230,65 @@ func majorityOnlyOf(goes, stays []string, spared string) (victims []string) {
 	return victims
 }
 
-// killAfterLines runs a command until it has printed so many lines, and a little longer.
-func killAfterLines(t *testing.T, command *exec.Cmd, lines int, longer time.Duration) {
+// startUntilProgress starts a revert, and returns once that has changed some records.
+func startUntilProgress(t *testing.T, command *exec.Cmd) {
 	output, err := command.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	for in := bufio.NewScanner(output); lines > 0 && in.Scan(); {
-		lines--
+	assert.NoError(t, err)
+	assert.NoError(t, command.Start())
+	for in := bufio.NewScanner(output); in.Scan() && strings.HasPrefix(in.Text(), "reverted 0 of"); {
+		continue
 	}
-	time.Sleep(longer)
-	_ = command.Process.Kill()
-	_ = command.Wait()
+}
+
+// Each owner keeps comparing what it believes with what the cell has, while one of them crashes and the cell's leader dies.
+func TestNoOwnerFindsItsRecordChangedBehindIt(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1, 1, 1)
+	reader := o.Dial()
+	var compared atomic.Int64
+	work := func(ctx context.Context, lease *client.Lease) {
+		for last := false; !last; sleep.For(ctx, time.Second) {
+			// A recalled lease is still this owner's until its work has returned.
+			last = ctx.Err() != nil
+			believed, _ := lease.Value()
+			saved, err := reader.Get(t.Context(), lease.Key())
+			if state := lease.Err(); err == nil && string(believed) == "bad" && (state == nil || errors.Is(state, client.ErrRecalled)) {
+				compared.Add(1)
+				assert.Equal(t, "bad", string(saved.Value), lease.Key())
+			}
+		}
+	}
+	var sessions []*client.Session
+	var bundles [][]*client.Lease
+	for i := range 3 {
+		sessions = append(sessions, o.Session(o.Dial(), client.Controller{Name: fmt.Sprint("member-", i), Pool: "pool", Capacity: 1000, Work: work}))
+		require.NoError(t, sessions[i].WaitStandby(t.Context()))
+	}
+	for i := range 90 {
+		key := fmt.Sprintf("r1-s0/%02d", i)
+		leases, err := sessions[i%3].CreateBundle(t.Context(), key, map[string][]byte{key + "/a": []byte("good"), key + "/b": []byte("good"), key + "/c": []byte("good")})
+		require.NoError(t, err)
+		bundles = append(bundles, leases)
+	}
+	plain := filepath.Join(t.TempDir(), "plain")
+	o.Expect(0, "saved", "backup", plain)
+	for i, leases := range bundles {
+		o.overwrite(sessions[i%3], "bad", leases[:2]...)
+		require.NoError(t, leases[2].Delete(t.Context()))
+	}
+
+	command := o.Command("revert", "r1-s0/", "--from", plain, "--rate", "60", "--timeout", "60s")
+	startUntilProgress(t, command)
+	require.NoError(t, sessions[0].Crashed(t.Context()))
+	o.Site("r1-s0").Kill()
+	require.NoError(t, command.Wait())
+	require.Positive(t, compared.Load())
+	require.Equal(t, readBackup(t, plain, contents), o.plainBackup(contents))
+	o.await("the survivors to hold every bundle whole, with its old values", func() bool {
+		leases := slices.Concat(sessions[1].Leases(), sessions[2].Leases())
+		return len(leases) == 3*len(bundles) && !slices.ContainsFunc(leases, func(lease *client.Lease) bool {
+			value, _ := lease.Value()
+			return len(lease.Mates()) != 3 || string(value) != "good"
+		})
+	})
 }
