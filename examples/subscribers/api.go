@@ -18,6 +18,11 @@ func api(c *Controller) http.Handler {
 	mux.Handle("POST /subscribers/{id}", withProfile(c.Provision))
 	mux.Handle("PUT /subscribers/{id}", withProfile(c.Change))
 	mux.Handle("PUT /sessions/{id}", withID(c.Attach))
+	mux.HandleFunc("GET /sessions/{id}/usage", func(w http.ResponseWriter, r *http.Request) {
+		if err := c.usage(w, r); err != nil {
+			fail(w, err)
+		}
+	})
 	mux.Handle("DELETE /sessions/{id}", withID(c.Detach))
 	mux.Handle("POST /retire/{successor}", call(func(r *http.Request) error { return c.Retire(r.Context(), r.PathValue("successor")) }))
 	return mux
@@ -51,9 +56,15 @@ type call func(*http.Request) error
 
 func (c call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, maxProfileBytes)
-	switch err := c(r); {
-	case err == nil:
-		w.WriteHeader(http.StatusNoContent)
+	if err := c(r); err != nil {
+		fail(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func fail(w http.ResponseWriter, err error) {
+	switch {
 	case errors.Is(err, client.ErrInvalid):
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	case errors.Is(err, client.ErrNotFound):

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/kestrel/client"
@@ -16,6 +17,10 @@ type Controller struct {
 	kestrel *client.Client
 	session *client.Session
 	plane   Dataplane
+	address string
+	router  *client.Router
+	// meters has a *meter for the ID of each subscriber that is served here.
+	meters sync.Map
 	// savePeriod bounds how much usage a crash leaves uncharged.
 	savePeriod time.Duration
 }
@@ -24,6 +29,8 @@ type Controller struct {
 type Settings struct {
 	// Name stays the same across restarts and upgrades, so that the records follow it.
 	Name string
+	// Address is where the other controllers send those who ask about its subscribers.
+	Address string
 	// Capacity is how many records it may inherit: one for each session and one for each hop.
 	Capacity   int
 	TTL        time.Duration
@@ -32,11 +39,16 @@ type Settings struct {
 
 // Open joins the pool. Work on inherited subscribers may begin before it returns.
 func Open(ctx context.Context, kestrel *client.Client, plane Dataplane, settings Settings) (c *Controller, err error) {
-	c = &Controller{kestrel: kestrel, plane: plane, savePeriod: settings.SavePeriod}
+	c = &Controller{kestrel: kestrel, plane: plane, address: settings.Address, savePeriod: settings.SavePeriod}
+	if c.router, err = kestrel.Router(subscribers.Prefix()); err != nil {
+		return nil, err
+	}
 	c.session, err = kestrel.Open(ctx, client.Controller{
 		Name: settings.Name, Pool: "subscribers", Capacity: settings.Capacity, TTL: settings.TTL, Failback: true, Work: c.work,
+		Address: settings.Address,
 	})
 	if err != nil {
+		c.router.Close()
 		return nil, err
 	}
 	return c, c.session.WaitStandby(ctx)
@@ -145,7 +157,10 @@ func (c *Controller) Retire(ctx context.Context, successor string) error {
 }
 
 // Close passes the subscribers to a newer controller of the same name, or else to the pool.
-func (c *Controller) Close(ctx context.Context) error { return c.session.Close(ctx) }
+func (c *Controller) Close(ctx context.Context) error {
+	c.router.Close()
+	return c.session.Close(ctx)
+}
 
 // work runs for each record that the controller owns, however it came, until ctx says to stop.
 func (c *Controller) work(ctx context.Context, lease *client.Lease) {
@@ -171,9 +186,12 @@ func (c *Controller) serve(ctx context.Context, lease *client.Lease) error {
 	}
 	flow := c.plane.Install(session.Subscriber, lease.Fence(), chain)
 	before := session.UsedBytes
+	live := &meter{lease, func() uint64 { return before + flow.UsedBytes() }}
+	c.meters.Store(session.Subscriber, live)
+	defer c.meters.CompareAndDelete(session.Subscriber, live)
 	save := func(ctx context.Context) error {
 		// A total, unlike an increment, is right whether or not the last write applied.
-		session.UsedBytes = before + flow.UsedBytes()
+		session.UsedBytes = live.usedBytes()
 		_, err := lease.Put(ctx, encode(session))
 		return err
 	}

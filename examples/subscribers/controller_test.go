@@ -85,7 +85,7 @@ func (f *fleet) open(name, at string) *site {
 	s := &site{fleet: f, machine: f.Machine(at, subscribers.Prefix()), owner: name + "@" + at}
 	var err error
 	// Usage is saved only when a chain is removed, which makes the totals exact.
-	s.Controller, err = Open(f.t.Context(), s.machine.Client, s, Settings{Name: name, Capacity: 100, TTL: ttl, SavePeriod: time.Hour})
+	s.Controller, err = Open(f.t.Context(), s.machine.Client, s, Settings{Name: name, Address: at + ":8080", Capacity: 100, TTL: ttl, SavePeriod: time.Hour})
 	require.NoError(f.t, err)
 	return s
 }
@@ -136,6 +136,26 @@ func TestASessionFollowsItsSubscriber(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, alice.profileKey(), record.Key)
 	}
+}
+
+func TestAnySiteSendsAQuestionToTheSubscribersOwner(t *testing.T) {
+	f, first := newFleet(t)
+	second := f.open("subscribers", "r1-s0")
+	ask := func(s *site, id ID) *httptest.ResponseRecorder {
+		answer := httptest.NewRecorder()
+		api(s.Controller).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), "GET", "/sessions/"+string(id)+"/usage", nil))
+		return answer
+	}
+	sendsOn := func(from, to *site) {
+		require.Eventually(t, func() bool {
+			return ask(from, alice).Header().Get("Location") == "http://"+to.address+"/sessions/123456789/usage" && ask(to, alice).Code == http.StatusOK
+		}, patience, 10*time.Millisecond)
+	}
+	sendsOn(second, first)
+	require.NoError(t, second.Attach(t.Context(), alice))
+	sendsOn(first, second)
+	require.Equal(t, "200\n", ask(second, alice).Body.String())
+	require.Equal(t, http.StatusNotFound, ask(first, "2").Code)
 }
 
 func TestSitesThatRaceStartOneSession(t *testing.T) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/client"
@@ -16,7 +17,7 @@ type Dataplane interface {
 
 // Flow is an installed chain.
 type Flow interface {
-	// UsedBytes counts the traffic since Install, and stands still after Remove.
+	// UsedBytes counts the traffic since Install, and stands still after Remove. Any goroutine may call it.
 	UsedBytes() uint64
 	Remove()
 }
@@ -30,18 +31,19 @@ func (simulator) Install(id ID, fence client.Fence, chain []Hop) Flow {
 }
 
 type simulatedFlow struct {
-	id                 ID
-	installed, removed time.Time
+	id        ID
+	installed time.Time
+	removed   atomic.Pointer[time.Time]
 }
 
 func (f *simulatedFlow) UsedBytes() uint64 {
-	if f.removed.IsZero() {
-		return uint64(time.Since(f.installed).Microseconds())
+	if removed := f.removed.Load(); removed != nil {
+		return uint64(removed.Sub(f.installed).Microseconds())
 	}
-	return uint64(f.removed.Sub(f.installed).Microseconds())
+	return uint64(time.Since(f.installed).Microseconds())
 }
 
 func (f *simulatedFlow) Remove() {
-	f.removed = time.Now()
+	f.removed.Store(new(time.Now()))
 	slog.Info("removed", "subscriber", f.id)
 }

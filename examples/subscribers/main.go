@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -35,6 +36,7 @@ func run() error {
 	identity := flag.String("identity", os.Getenv("KESTREL_IDENTITY"), "the `folder` of a certificate with the prefix "+subscribers.Prefix())
 	listen := flag.String("listen", "127.0.0.1:8080", "where to serve HTTP, without authentication")
 	flag.StringVar(&settings.Name, "name", "subscribers", "the controller's name")
+	flag.StringVar(&settings.Address, "address", "", "the host:port at which others reach -listen, if that differs")
 	flag.IntVar(&settings.Capacity, "capacity", 10_000, "how many records it may inherit")
 	flag.Parse()
 
@@ -55,6 +57,8 @@ func run() error {
 	if err != nil {
 		return err
 	}
+
+	settings.Address = cmp.Or(settings.Address, listener.Addr().String())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -3,7 +3,9 @@ package acceptance
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -72,4 +74,47 @@ func TestAFrontEndFindsOwners(t *testing.T) {
 	unknown, err := c.Router("nowhere/")
 	require.NoError(t, err)
 	require.ErrorIs(t, unknown.Wait(t.Context()), client.ErrInvalid)
+}
+
+func TestReservationsAndRoutersOutlastARestore(t *testing.T) {
+	t.Parallel()
+	start := func() (user, *launchtest.Operator) {
+		u := user{T: t, Cluster: launchtest.Start(t, launch.Spec{Sites: []int{1, 1, 1}})}
+		return u, &launchtest.Operator{Cluster: u.Cluster, T: t, At: u.Sites[0]}
+	}
+	u, o := start()
+	host, err := client.NewHost("web", map[string]float64{"cores_capacity": 1}, map[string]string{"reserve_in": "r0-s0"})
+	require.NoError(t, err)
+	core := map[string]int64{"cores": 1}
+	made, err := u.open(u.dial(0), client.Controller{Name: "maker", Pool: "jobs", Address: "old:80"}).Reserve(t.Context(), host, core, nil)
+	require.NoError(t, err)
+	// The new cluster takes over the address that the front end knows.
+	var addr atomic.Pointer[string]
+	addr.Store(&u.Sites[0].Addr)
+	router, err := u.dial(0, client.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", *addr.Load())
+	})).Router("r0-s0/")
+	require.NoError(t, err)
+	require.NoError(t, router.Wait(t.Context()))
+	file := t.TempDir() + "/backup"
+	o.Expect(0, "saved", "backup", file)
+	for _, site := range u.Sites {
+		site.Kill()
+	}
+	u.eventually("the router keeps its answer, and says that it is behind", func() bool {
+		route, _ := router.Lookup(made.Key())
+		require.Equal(t, "old:80", route.Address)
+		return route.Behind
+	})
+
+	u, o = start()
+	o.Expect(0, "", "restore", file, "--generation", "1")
+	addr.Store(&u.Sites[0].Addr)
+	_, err = u.open(u.dial(1), client.Controller{Name: "rival"}).Reserve(t.Context(), host, core, nil)
+	require.ErrorIs(t, err, client.ErrHeld)
+	u.open(u.dial(2), client.Controller{Name: "heir", Pool: "jobs", Capacity: 1, Address: "new:80"})
+	u.eventually("the router names the heir", func() bool {
+		route, _ := router.Lookup(made.Key())
+		return route.Address == "new:80" && !route.Behind
+	})
 }

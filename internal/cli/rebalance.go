@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -52,8 +53,11 @@ func (c change) rebalance(ctx context.Context, request *kestrelv1.RebalanceReque
 			return nil
 		case ctx.Err() != nil || !time.Now().Before(c.until):
 			return codedError{exitUnknown, errors.New("stopped before the pool was even: run the command again to go on")}
-		case last == "" || code != codes.Unavailable && code != codes.Canceled && !errors.Is(err, context.Canceled) && code != codes.ResourceExhausted:
+		case last == "":
 			return adminError(err)
+		case code != codes.Unavailable && code != codes.Canceled && !errors.Is(err, client.ErrRefused):
+			// Records may have moved, so no refusal speaks for the command.
+			return codedError{exitUnknown, errors.New(status.Convert(err).Message())}
 		}
 	}
 }

@@ -4405,6 +4405,8 @@ type Event struct {
 	Record   *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// It is of the same batch as the answer's event before it.
 	Joined bool `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`
+	// For owners_only: the record's owner, address and pool are left out, and are those of the answer's event before it.
+	SameOwner bool `protobuf:"varint,80,opt,name=same_owner,json=sameOwner,proto3" json:"same_owner,omitempty"`
 	// Numbers a change of labels alone, which comes as an OWNER with the home's latest revision.
 	Relabelling *Relabelling `protobuf:"bytes,140,opt,name=relabelling,proto3" json:"relabelling,omitempty"`
 	// For the first of a batch, if the query is `whole`: the leader's Unix time at its entry. From format 8.
@@ -4469,6 +4471,13 @@ func (x *Event) GetRecord() *Record {
 func (x *Event) GetJoined() bool {
 	if x != nil {
 		return x.Joined
+	}
+	return false
+}
+
+func (x *Event) GetSameOwner() bool {
+	if x != nil {
+		return x.SameOwner
 	}
 	return false
 }
@@ -8054,12 +8063,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\"4\n" +
 	"\bHeritage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\x02 \x01(\x06R\x03lot\"\xc2\x02\n" +
+	"\x03lot\x18\x02 \x01(\x06R\x03lot\"\xe1\x02\n" +
 	"\x05Event\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Event.KindR\x04kind\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
 	"\x06record\x18\x03 \x01(\v2\x14.kestrel.wire.RecordR\x06record\x12\x16\n" +
-	"\x06joined\x18\x04 \x01(\bR\x06joined\x12<\n" +
+	"\x06joined\x18\x04 \x01(\bR\x06joined\x12\x1d\n" +
+	"\n" +
+	"same_owner\x18P \x01(\bR\tsameOwner\x12<\n" +
 	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabelling\x12\x14\n" +
 	"\x05at_ms\x18\x90\x03 \x01(\x03R\x04atMs\x12-\n" +
 	"\aexpired\x18\x91\x03 \x01(\x0e2\x12.kestrel.wire.IdleR\aexpired\"&\n" +

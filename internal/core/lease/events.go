@@ -184,6 +184,9 @@ func eventPage(events *fifo[event], before uint64, query *wire.WatchQuery, maxBy
 			}
 		}
 	}
+	if query.OwnersOnly {
+		wire.OmitSameOwners(answer.Events)
+	}
 	return answer
 }
 

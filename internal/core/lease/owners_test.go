@@ -48,3 +48,23 @@ func TestAFeedOfOwnersHasAddressesAndNoWritesEvenInAFailover(t *testing.T) {
 	moved.command(&wire.Command{Expire: moved.expiry(2)})
 	require.Empty(t, moved.read("h/a").OwnerAddress)
 }
+
+func TestARunOfGrantsToOneOwnerNamesItOnce(t *testing.T) {
+	c := newCell(t)
+	c.SetFormat(replica.Format080)
+	query := &wire.WatchQuery{Prefix: "h/", After: c.homes["h"].Revision, Whole: true}
+	for i := range uint64(200) {
+		take := acquire(1+i/50, fmt.Sprint("h/00101", 1_000_000_000+i))
+		take.GetAcquire().Controller.Address = fmt.Sprintf("10.20.30.%d:8000", i/50)
+		c.ok(take)
+	}
+	whole, _ := c.ask(&wire.Query{Kind: &wire.Query_Watch{Watch: query}})
+	query.OwnersOnly = true
+	short, _ := c.ask(&wire.Query{Kind: &wire.Query_Watch{Watch: query}})
+	t.Logf("%d bytes for each, in place of %d", short.SizeVT()/200, whole.SizeVT()/200)
+	require.Less(t, short.SizeVT(), whole.SizeVT()*2/3)
+	wire.RestoreSameOwners(short.Events)
+	for i, e := range whole.Events {
+		require.Equal(t, wire.Encode(e.Record), wire.Encode(short.Events[i].Record))
+	}
+}

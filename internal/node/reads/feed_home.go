@@ -256,6 +256,7 @@ func (h *fedHome) takeRecords(answer *wire.Answer) []*kestrelv1.FeedBatch {
 }
 
 func (h *fedHome) takeCorrections(answer *wire.Answer) []*kestrelv1.FeedBatch {
+	wire.RestoreSameOwners(answer.Events)
 	events := slices.DeleteFunc(answer.Events, func(e *wire.Event) bool { return e.Revision > h.at.ListedAt || e.Record.GetKey() > h.at.Settled })
 	h.at.Revision = min(answer.Position, h.at.ListedAt)
 	return h.snapshotPart(h.feed.changesOf(events))

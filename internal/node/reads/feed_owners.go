@@ -38,6 +38,7 @@ func (h *fedHome) takeOwners(answer *wire.Answer) []*kestrelv1.FeedBatch {
 	if len(answer.Events) == 0 {
 		return nil
 	}
+	wire.RestoreSameOwners(answer.Events)
 	h.at.Revision = answer.Position
 	return []*kestrelv1.FeedBatch{h.batch(kestrelv1.FeedBatch_CHANGES, publicChanges(answer.Events))}
 }
