@@ -46,7 +46,14 @@ One cell loses 25,000 records of 1.3 kB, to eight heirs. All ran on four cores o
 | And shares by load, and busy records first. The machine's load average was over 200 | | | 3.69, 3.25 | 2.34, 2.46 |
 | And the window grows by the writes that overtake its deal. It was 165 | | | 2.98 | 2.36 |
 
-So **a slow heir adds 13% where it added 49%, and the window costs a quick cell 0.15 s.** In a trace of the last run the slow heir had 1,428 records when the others had about 3,000.
+The last build, with six voters, then ran in turn with one that lacks only the window:
+
+| Build | `region-dark` | Its wanted | `slow-heir` | Its wanted | Its others' stall at p99 |
+|---|---|---|---|---|---|
+| No window | 2.61, 2.55 | 2.61, 2.51 | 4.58, 4.46 | 3.58, 4.37 | 1.62, 0.62 |
+| **As it is** | 2.80, 2.76 | 2.10, 2.04 | 3.26, 3.40 | 2.39, 2.33 | 0.40, 0.37 |
+
+So **a slow heir adds 16 to 23% where it added 75%, and the window costs a quick cell 0.2 s.** The target is 20%.
 Shares by load gain nothing here, since a quota does not show before the burst. Neither they nor the order of busy records were measured alone.
 
 With 15,000 records, `--records 51000 --writes 500 --capacity 40000`, and six voters. Two runs each, in turn:
@@ -59,7 +66,7 @@ With 15,000 records, `--records 51000 --writes 500 --capacity 40000`, and six vo
 
 On narrow links the window costs 0.3 s, presumably because links rest between two deals. Waiters' grants got pages of their own after these runs.
 
-On virtual time, with one of six heirs behind 16 Mbit/s and 32 MB to deal, the longest gap was 13.5 s without window and weights, and 6.9 s with them.
+On virtual time, with one of six heirs behind 16 Mbit/s and 32 MB to deal, the longest gap was 13.5 s without window and weights, and 4.7 to 5.3 s with them. That heir gets 84 of 2,000 records (`TestVirtualASlowHeirGetsLess`).
 
 ## Heirs at the voters' sites
 
@@ -77,6 +84,7 @@ That was not traced. By reading, a node that asks has to find and dial the cell'
 
 - A window that is the larger of 8 MB and what was lately written does not double: after the first round trip the two are equal.
 - Equal queues are not enough. The slow heir was topped up to the others' level in each round, and the burst ended as it worked off the last. Weights by what it has written ended that.
+- A window that grows by the writes which overtake its deal saves a round trip. But the first such deal has no weights yet, and gave the slow heir 155 records in place of 84, and a gap of 7 s. It now grows so only with weights.
 - Heirs need not write, and one that does not would have held the first window for 1.3 s. Its node now reports the delivery, behind any first writes.
   One such heir was then dealt 36 MB in 0.61 s, where all at once takes a commit.
 - A deal that waits for room for 128 records never gave out a burst's last few if heirs were stuck. A seeded test of reads found that.
