@@ -1857,9 +1857,11 @@ type Staging struct {
 	Cell  uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	Home  string                 `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
 	// That of the move.
-	Epoch         uint64  `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Target        *Quorum `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
-	Failure       string  `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	Epoch   uint64  `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Target  *Quorum `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	Failure string  `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The move is called off if either cell lacks a voter or is failing over.
+	Yields        bool `protobuf:"varint,7,opt,name=yields,proto3" json:"yields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1934,6 +1936,13 @@ func (x *Staging) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Staging) GetYields() bool {
+	if x != nil {
+		return x.Yields
+	}
+	return false
 }
 
 // FounderDisk is a disk that was formatted to found the cluster.
@@ -2974,14 +2983,15 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"formats_of\x18x \x03(\tR\tformatsOf\x12\x17\n" +
 	"\x06meters\x18\xfe\x03 \x01(\bR\x06meters\x12\x17\n" +
-	"\x06survey\x18\xff\x03 \x01(\bR\x06survey\"\x9f\x01\n" +
+	"\x06survey\x18\xff\x03 \x01(\bR\x06survey\"\xb7\x01\n" +
 	"\aStaging\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12,\n" +
 	"\x06target\x18\x05 \x01(\v2\x14.kestrel.wire.QuorumR\x06target\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"1\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12\x16\n" +
+	"\x06yields\x18\a \x01(\bR\x06yields\"1\n" +
 	"\vFounderDisk\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\xfd\x04\n" +

@@ -109,7 +109,7 @@ func (p *parent) makeMoves(ctx context.Context, moves []plannedMove) {
 func (p *parent) makeMove(ctx context.Context, move plannedMove) {
 	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
-	if err := p.Move(ctx, move.home, move.from, move.to, MoveOptions{}); err != nil {
+	if err := p.Move(ctx, move.home, move.from, move.to, MoveOptions{Yields: true}); err != nil {
 		p.Log.Warn("could not even the load by moving a home", "home", move.home, "to", move.to, "error", err)
 		p.halted.Store(true)
 		return

@@ -35,8 +35,10 @@ func (s *Steward) Find(ctx context.Context, home string) (group.ID, error) {
 	return cell, err
 }
 
-// MoveOptions are an operator's choices about a move.
+// MoveOptions are the choices about a move.
 type MoveOptions struct {
+	// Yields calls the move off if either cell lacks a voter or is failing over, before the home is frozen.
+	Yields bool
 	// AtOnce does without a stage.
 	AtOnce bool
 	// Patience, unless it is zero, is how long Move waits for the stage before it returns ErrCopying.
@@ -69,10 +71,11 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID, opti
 		return err
 	}
 	epoch := state.Epoch + 1
+	order := &wire.Staging{Cell: uint64(from), Home: home, Epoch: epoch, Target: groups[at].Quorum, Yields: options.Yields}
 	if state.Bytes >= leastStaged && !options.AtOnce && s.Maps.Atlas().Format() >= replica.Format080 {
-		err = s.orderStaging(ctx, &wire.Staging{Cell: uint64(from), Home: home, Epoch: epoch, Target: groups[at].Quorum}, options.Patience)
+		err = s.orderStaging(ctx, order, options.Patience)
 	} else {
-		err = s.freezeUnstaged(ctx, from, home, epoch, groups[at].Quorum)
+		err = s.freezeUnstaged(ctx, order)
 	}
 	if err != nil {
 		return err
@@ -94,12 +97,34 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID, opti
 	return nil
 }
 
-func (s *Steward) freezeUnstaged(ctx context.Context, from group.ID, home string, epoch uint64, to *wire.Quorum) error {
-	target, err := s.readyMove(ctx, from, to)
+func (s *Steward) freezeUnstaged(ctx context.Context, order *wire.Staging) error {
+	target, err := s.readyMove(ctx, group.ID(order.Cell), order.Target)
+	if err == nil {
+		err = s.yield(ctx, order)
+	}
 	if err != nil {
 		return err
 	}
-	return s.freeze(ctx, from, home, epoch, target)
+	return s.freeze(ctx, group.ID(order.Cell), order.Home, order.Epoch, target)
+}
+
+// yield refuses a move that can wait, if either of its cells has other work. After a region's loss the leaders and
+// owners are far apart, and even a staged home would stay frozen for longer than its leases last.
+func (s *Steward) yield(ctx context.Context, order *wire.Staging) error {
+	source := s.Maps.Atlas().Quorum(group.ID(order.Cell))
+	if !order.Yields || source == nil {
+		return nil
+	}
+	for _, sighting := range s.Prober.InspectAll(ctx, []*wire.Quorum{source, order.Target}) {
+		if !undisturbed(sighting.Status) {
+			return fmt.Errorf("%w: one of the two cells lacks a voter, or is failing over", route.ErrRefused)
+		}
+	}
+	return nil
+}
+
+func undisturbed(status *wire.ReplicaStatus) bool {
+	return status.GetLeading() && !status.FailingOver && len(probe.Able(status)) >= len(status.Desired.GetSites())
 }
 
 func (s *Steward) freeze(ctx context.Context, from group.ID, home string, epoch uint64, target *wire.ReplicaStatus) error {

@@ -81,3 +81,14 @@ func TestAMoveThatRunsOutOfTimeDoesNotBlameItsTarget(t *testing.T) {
 		require.ErrorContains(t, err, "the time ran out")
 	})
 }
+
+func TestAMoveThatCanWaitYieldsToAFailoverAndToAMissingVoter(t *testing.T) {
+	leader := func(failingOver, lastStands bool) *wire.ReplicaStatus {
+		peers := []*wire.ReplicaStatus_Peer{{Site: "a", Voter: true, Standing: true}, {Site: "b", Voter: true, Standing: lastStands}}
+		return &wire.ReplicaStatus{Leading: true, FailingOver: failingOver, Peers: peers, Desired: &wire.DesiredVoters{Sites: []string{"a", "b"}}}
+	}
+	require.True(t, undisturbed(leader(false, true)))
+	require.False(t, undisturbed(leader(true, true)))
+	require.False(t, undisturbed(leader(false, false)))
+	require.False(t, undisturbed(nil))
+}

@@ -134,10 +134,16 @@ func (g *stager) stageAndFreeze(run *staging) error {
 	if voters, _ := g.Caller.Table().Voters(to); len(voters) == 0 {
 		g.Caller.Table().Suggest(to, order.Target.Voters)
 	}
+	if err := g.yield(g.ctx, order); err != nil {
+		return err
+	}
 	var target *wire.ReplicaStatus
 	ahead, err := g.sendAhead(g.ctx, order, &g.chore)
 	if err == nil {
 		target, err = g.fitTarget(g.ctx, order.Target)
+	}
+	if err == nil {
+		err = g.yield(g.ctx, order)
 	}
 	if err != nil {
 		g.unstage(g.ctx, to, order.Home, ahead.number)
