@@ -90,7 +90,7 @@ func drillLoadCommand() *cobra.Command {
 	settle := flags.Duration("settle", 16*time.Second, "the time from --stop until records are read back")
 	readBack := flags.Duration("read-back", 30*time.Second, "the time that all machines have for reading back")
 	ask := flags.Bool("ask", false, "print start, stop, read-back and end when ready for each, and read its time from standard input")
-	stepLimit := flags.Duration("step-limit", 0, "give up the set-up, or any other step, after so long (default: a minute, and 0.2 ms for each record)")
+	stepLimit := flags.Duration("step-limit", 0, "give up the set-up, or any other step, after so long (default: a minute, and 0.2 ms for each record; more for the set-up of large values)")
 	clockAhead := flags.Duration("clock-ahead", 0, "how far this machine's clock is ahead of the one that gives the drill's times")
 	command.MarkFlagsRequiredTogether("start", "stop")
 	command.MarkFlagsOneRequired("start", "ask")

@@ -32,6 +32,8 @@ const (
 	// A step may take stepTime, and stepTimePerRecord for each record of the fleet.
 	stepTime          = 60 * time.Second
 	stepTimePerRecord = 200 * time.Microsecond
+	// The set-up may also take so long for each byte of the values, which is one link of 80 Mbit/s.
+	setUpTimePerByte = 100 * time.Nanosecond
 )
 
 // Order is a step, a flood, or a restart after the crash that left the named history.
@@ -50,11 +52,15 @@ func (l *Load) obey(ctx context.Context, order Order) error {
 	if order.After != "" {
 		return l.restart(ctx, order.After)
 	}
-	return l.doWithin(ctx, order.Step, l.stepLimit())
+	return l.doWithin(ctx, order.Step, l.stepLimit(order.Step))
 }
 
-func (l *Load) stepLimit() time.Duration {
-	return stepTime + time.Duration(l.Workload.Records)*stepTimePerRecord
+func (l *Load) stepLimit(step Step) time.Duration {
+	perRecord := stepTimePerRecord
+	if step == SetUp {
+		perRecord += time.Duration(l.Workload.ValueBytes) * setUpTimePerByte
+	}
+	return stepTime + time.Duration(l.Workload.Records)*perRecord
 }
 
 func (l *Load) doWithin(ctx context.Context, step Step, limit time.Duration) error {

@@ -41,7 +41,7 @@ type Timetable struct {
 // so that the history is whole.
 func (l *Load) Keep(ctx context.Context, times Timetable) (problems error) {
 	take := func(step Step) {
-		limit := cmp.Or(times.StepLimit, l.stepLimit())
+		limit := cmp.Or(times.StepLimit, l.stepLimit(step))
 		if problems != nil && step != ReadBack {
 			limit = min(limit, afterFailure)
 		}
