@@ -112,6 +112,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Where a cell's five voters go](voter-spread.md): the spreads, and a sixth voter.
 - [Quick repair](quick-repair.md): all rescues at once, and copies that yield, resume and come from near by.
 - [Six voters, of which one may be benched](six-voters.md): the default, and a burst that leaves its slowest survivor behind.
+- [Placing voters by what machines have](placing-by-capacity.md): one sum, slow machines, and the forecast of a region's loss.
 - [Choosing voters in a large region](ranking-candidates.md): a planner that is not quadratic.
 - [Repairing groups, and spreading the maps](repair.md): replacing lost voters.
 - [Changing voters without losing the majority](changing-voters.md): splits in the middle of a change.
