@@ -75,7 +75,7 @@ Every cell still has voters in a region at the least round trip, so no calm writ
 It uses the same machines. A cell waits for its next leader and for the slowest voter of its quickest majority. A region's heirs share its machines' pace.
 The costs are the slice's: 1.7 core-seconds for a voter of 34,000 records and 44 MB, and 185 µs a record for heirs. A workstation's cores do the same in a quarter to a half of that, so the costs are scaled by what an event costs in the calm.
 
-Scaling by cores for each write made a lightly loaded fleet look slow, since most of its cost is standing: the forecast was 4.3 s for a gap of 2.2. Counting each site as 100 events a second, and each cell as 200, was fitted to the same few drills that [the manual](../docs/sizing.md#the-forecast) lists, so those flatter it.
+Scaling by cores for each write made a lightly loaded fleet look slow, since most of its cost is standing: the forecast was 4.3 s for a gap of 2.2. Counting each site as 100 events a second, and each cell as 200, was fitted to the same few drills that [the manual](../docs/sizing.md#the-forecast) lists, so those flatter it. It still gives 3.6 s for that gap.
 
 ## Left
 

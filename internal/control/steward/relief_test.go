@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
@@ -344,6 +345,19 @@ func TestRepairTakesNoSiteThatLacksTheMemory(t *testing.T) {
 		}
 		require.Len(t, f.able(firstCell), len(g.desired)-1+large)
 	}
+}
+
+func TestACellThatNearlyFillsItsVotersCanStillBeDrained(t *testing.T) {
+	f := newHostedFleet(t, 20, 20, 20)
+	f.hosts.cellKeys, f.hosts.keysLimit = 90, func(string) int64 { return 100 }
+	f.run(time.Minute)
+	g := f.groups[firstCell]
+	entry, region := f.atlas.Site(g.voters[1])
+	drained := proto.CloneOf(entry)
+	drained.State = wire.SiteEntry_DRAINED
+	f.commit(group.ID(region.Group), &wire.Change{Sites: []*wire.SiteEntry{drained}})
+	f.run(time.Minute)
+	require.NotContains(t, g.voters, drained.Name)
 }
 
 func TestAReplicaLeavesASiteWhoseMemoryItOverdraws(t *testing.T) {

@@ -163,7 +163,7 @@ func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) 
 			continue
 		}
 		for _, site := range p.best(id, p.fleet.RegionOf(voter), voters, usable) {
-			if p.load(site)+unevenBy > p.load(voter) {
+			if p.load(site)+unevenBy > p.load(voter) || !p.Holds(id, site) {
 				continue
 			}
 			if next := replaced(voters, i, site); p.waits.indifferent(id, voters, next) {

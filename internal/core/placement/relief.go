@@ -18,8 +18,8 @@ const (
 	// Among many voters, some are always just short of those factors. Groups that have come to rest need this much more.
 	restedFactor = 1.3
 
-	// Keys may fill these shares of a site's memory for them: after a healthy group's move, and after a repair that
-	// has no better site. Above the second, replicas leave if they fill the third.
+	// Keys may fill these shares of a site's memory for them: after a move that could be left undone, and after a
+	// repair or drain that has no better site. Above the second, replicas leave if they fill the third.
 	roomyKeys, tightKeys, bulkyKeys = 0.8, 0.95, 0.05
 	// overdraftGain puts the moves that reopen cells before all others.
 	overdraftGain = 1e9
