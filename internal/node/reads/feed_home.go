@@ -54,7 +54,7 @@ func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
 	}
 	encoded, err := base64.RawURLEncoding.DecodeString(position)
 	if err != nil || h.at.UnmarshalVT(encoded) != nil || h.position() != position {
-		return nil, failure.Invalid("the cursor's position for home %q is damaged, or is of another home, prefix or kind of feed", name)
+		return nil, failure.Invalid("the cursor's position for home %q is damaged, or is of another home or prefix, or another kind of feed", name)
 	}
 	if h.at.Incarnation != f.mark {
 		return nil, failure.New(kestrelv1.Failure_COMPACTED, "the cursor of home %q is of another cluster, or of one that this one has replaced", name)
