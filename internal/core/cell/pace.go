@@ -30,6 +30,8 @@ const (
 	firstWindowBytes, pacedOverhead = 8 << 20, 256
 	// Heirs have stalled if they take up less than one part in stallShare of the first window in a span. It then grows so many times.
 	stallShare, stallGrowth = 8, 3
+	// That must also last for more than stallDeals commits, or the cell itself is the slow part, and more work would make it slower.
+	stallDeals = 3
 	// A site that has written nothing weighs as if it had written one part in trustShare of an even share of the first window.
 	trustShare = 2
 	// The busiest records get one part in busyShare of the first window.
@@ -47,6 +49,8 @@ type pace struct {
 	loggedAt         time.Duration
 	// lately has how many records had been taken up at the deals of the last span, and at one before.
 	lately deque.Deque[takenBy]
+	// quietDeals counts the deals in a row that have found hardly anything taken up.
+	quietDeals int
 	// orphans is how many there were at the last deal, and full says that its window left records over.
 	orphans int
 	full    bool
@@ -163,7 +167,11 @@ func (p *pace) window(now time.Duration, taken int) int {
 		p.lately.PopFront()
 	}
 	lately := max(taken-p.lately.Front().count, 0)
-	if now >= p.reviewAt && lately < p.first/stallShare {
+	if p.quietDeals++; lately >= p.first/stallShare {
+		p.quietDeals = 0
+	}
+	if now >= p.reviewAt && p.quietDeals > stallDeals {
+		p.quietDeals = 0
 		p.least, p.reviewAt = min(p.least*stallGrowth, p.total), now+p.span
 	}
 	elapsed := float64(now-p.beganAt) / float64(p.endsAt-p.beganAt)

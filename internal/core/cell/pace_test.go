@@ -47,3 +47,12 @@ func TestAnyBurstIsDealtInTime(t *testing.T) {
 	dealtAt, _ := dealAll(1_000_000, 200*time.Millisecond, 2000)
 	require.LessOrEqual(t, dealtAt, 7*time.Second)
 }
+
+// Each deal takes a second to commit, and so do the first writes that follow it.
+func TestASlowCellDoesNotTakeItsHeirsForStuck(t *testing.T) {
+	const first, span = 5000, 660 * time.Millisecond
+	p := pace{total: 35_000, endsAt: time.Minute, span: span, first: first, least: first, reviewAt: 2 * span}
+	for round, taken := range []int{0, 0, 0, 2000, 2000, 4000} {
+		require.LessOrEqual(t, p.window(time.Duration(round)*time.Second, taken), first+2000, "round %d", round)
+	}
+}
