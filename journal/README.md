@@ -148,6 +148,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Records that expire](records-that-expire.md): why each replica keeps its own time.
 - [The feed](feed.md): history on disk, and cursors across homes.
 - [Evening out a pool](rebalance.md): why the caller names each move, and no cell keeps a plan.
+- [Finding an owner from memory](routing.md): addresses, a feed of owners, and what a hundred routers cost.
 - [HTTP/JSON from the gRPC services](http-json.md): one schema for both.
 - [Quotas, viewers and the audit trail](quotas.md): sharing a cluster among teams.
 
