@@ -3,7 +3,7 @@
 ## The problem
 
 On [the slice](slices-after-the-cure.md) the calm took 55% of all cores, and a failover has only the rest. The aims were 0.28 cores of nodes for a machine, where it had 0.43, and for the usual fleet
-1,800 packets a second, where it has 2,456, with no slower write. **The first is only nearer, and the second is missed.** Packets were close to their floor already. Wake-ups were not.
+1,800 packets a second, where it has 2,456, with no slower write. **Both are missed.** The slice came to 0.38, and the grown fleet shows no gain. Packets were close to their floor already. Wake-ups were not.
 
 ## The count
 
@@ -89,6 +89,8 @@ The patches are in `experiments/calmpackets`. Each figure is one run or pair.
 
 - **The usual fleet's packets.** A site writes every 30 ms, so a write that may not wait has a frame, a reply and their acknowledgements to itself. With the values and the datagrams that is about 4,400 of the 6,089, where the target is 4,500,
   before any append's answer or search. Only a beat removes them, and that is a slower write.
+- **The grown fleet was on the widest beat already.** In one run on 493 machines, with five voters and about these changes but the mark of 40%, its nodes used 235 cores and its machines were 64% busy, as with 0.7.0.
+  A write took 137 ms beyond its round trip. That fleet was not at rest, since it was copying about half of its replicas, and with cells of five it sent 155,000 renewal messages a second. We have no profile of it.
 - **The nodes' time.** With almost no writes and no search these 15 nodes use 0.25 cores, for 150 sessions' renewals, touches and heartbeats. On the widest beat gRPC is a fifth of the profile, Go's scheduler a tenth, and no function of ours has 2%.
 
 ## Wrong guesses
