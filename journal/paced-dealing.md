@@ -91,6 +91,7 @@ By reading, it also took that cell's heirs for stuck, and tripled. It now waits 
 - Heirs need not write, and one that does not would have held the first window for 1.3 s. Its node now reports the delivery, behind any first writes.
   One such heir was then dealt 36 MB in 0.61 s, where all at once takes a commit.
 - A deal that waits for room for 128 records never gave out a burst's last few if heirs were stuck. A seeded test of reads found that.
+- The search for busy records divided its limit by the number of ended sessions, and a restart forgets those that have no record left. Replicas could have differed in a very large burst. Reading found that, and a test has it.
 - A first test put 64 MB on virtual links of 100 Mbit/s. It dropped millions of packets and failed with either build, for 2 to 6 minutes a run, and told nothing.
 
 ## What is left

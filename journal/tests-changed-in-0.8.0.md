@@ -75,3 +75,9 @@ The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing.
 
 - `TestVirtualLatenessStartsLittleWorkAndHidesNoDeath` is stricter: it now also bounds the fleet's messages at 0.8 s of lateness.
 - The permit scripts' command `waits` passes a zero for `ExpectWaits`' new argument. No expected output changed.
+
+## Paced dealing
+
+- `checkIndexes`, which follows each command in the tests of `core/lease`, also checks each session's unwritten and wanted records. It is only stricter.
+- A simulated controller ignores grants of keys that the model does not follow. Those crashed the model, so no test had any. Two new ones need a burst of them.
+- `deal_test.go` follows the renaming of `largeBurst`.

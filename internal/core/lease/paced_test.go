@@ -220,3 +220,19 @@ func TestAWaitersGrantIsPushedFirstAndApartFromItsInheritance(t *testing.T) {
 	page, _ = c.streamed(3, waiter.Attachment, page.Position)
 	require.Len(t, page.Grants, c.held(3)-1)
 }
+
+// An ended session that has lost its last record stays listed until the next deal, but not across a restart.
+func TestARestartDoesNotChangeWhichRecordsAreScanned(t *testing.T) {
+	c := newCell(t)
+	c.fill(10, 0)
+	c.take(2, "h/other")
+	c.command(&wire.Command{Expire: append(c.expiry(1), c.expiry(2)...)})
+	c.take(3, "h/other")
+	scanned := func() (count int) {
+		c.scanEnded(8, func(*record) { count++ })
+		return count
+	}
+	before := scanned()
+	c.restart()
+	require.Equal(t, before, scanned())
+}

@@ -70,8 +70,8 @@ func (s *State) busiest(most int) (busy []*record) {
 		return nil
 	}
 	var writes, seen uint64
-	s.scanEnded(func(r *record) { writes, seen = writes+min(r.sequence, mostCountedWrites), seen+1 })
-	s.scanEnded(func(r *record) {
+	s.scanEnded(mostScanned, func(r *record) { writes, seen = writes+min(r.sequence, mostCountedWrites), seen+1 })
+	s.scanEnded(mostScanned, func(r *record) {
 		if r.sequence > busyFactor*(writes/seen+1) {
 			busy = append(busy, r)
 		}
@@ -80,11 +80,12 @@ func (s *State) busiest(most int) (busy []*record) {
 	return busy[:min(len(busy), most)]
 }
 
-// scanEnded visits about mostScanned records of the ended sessions, and some of each.
-func (s *State) scanEnded(visit func(*record)) {
-	left := mostScanned
-	for i, c := range s.ended {
-		share := left/(len(s.ended)-i) + 1
+// scanEnded visits about so many records of the ended sessions, and some of each.
+func (s *State) scanEnded(left int, visit func(*record)) {
+	// A replica that has restarted does not list those that have none left.
+	ended := slices.DeleteFunc(slices.Clone(s.ended), func(c *session) bool { return c.records.Len() == 0 })
+	for i, c := range ended {
+		share := left/(len(ended)-i) + 1
 		c.records.Ascend(func(r *record) bool {
 			visit(r)
 			share, left = share-1, left-1
