@@ -19,6 +19,8 @@ The price is that a restart or a move starts a replica's timers afresh, so an ex
 A timer is dated by the first reading of the clock *after* its entry was applied. The reading before may be from before a pause of the process, and would make the record early by that long.
 A write only notes its time. The heap is put right when the timer comes up, so a record that is written often costs one map lookup for each write.
 
+A record without an expiry keeps its 128 bytes. `BenchmarkWriteUnderQuotas/none` gave 1.56, 1.27 and 1.43 µs before, and 1.36, 1.40 and 1.28 µs after, in turn. An event in memory grows by 8 bytes.
+
 ## A million at once
 
 `bench/undo -expire`: a million held records fall due within a second or so, in a key space. Three nodes and the owners share three cores. The failovers are of 2,000 other records, after a crash, three in each run.
