@@ -63,6 +63,17 @@ Eight machines lost over 30% of their time just before those faults, and four of
 The quicker notice and the bucket came of that.
 In the longest run the stewards asked for 42 changes in their first ten seconds of moving, and for one to five in each of the last four tens before the fault. The last cells were no longer those with the slowest voters.
 
+## In the grown fleet
+
+One run on 493 machines, with five voters, had a gap of 5.6 s at the median and 16.5 s at p99. **Status had forecast 5.5 s for the last record.** The fleet was not at rest, and had evictions and cold links, of which the forecast knows nothing.
+About 1,040 of 3,000 seats were copied before the fault. Four fifths of that fell within the set-up's storm of creates, which says little about the lasting load. Under steady load the copies in each ten seconds fell as 75, 43, 32, 23 and 13. From 2 s after the fault, none began for 20 s.
+
+Three changes followed. **None has run on real machines,** and the model does not show that churn.
+
+- A needed voter stays unless it waits 1.3 times as long as is usual in its region, however quick the best machine is. Where a fifth of the machines turn much quicker, the model's copies fell from 17 to 8.
+- A failover no longer ends a region's rest. The copies came in waves, which I take for the ends of such holds.
+- An eighth of a region's cells move at once, not a quarter.
+
 One pass of one steward among 3,000 measured sites takes about 40 ms (`BenchmarkMeasuredPass`).
 
 ## More regions
@@ -79,6 +90,7 @@ Scaling by cores for each write made a lightly loaded fleet look slow, since mos
 
 ## Left
 
+- Voters move even while cells grow quickly, as in a bulk load. Waiting for that to end would save most of the copies above, but they would then all be of full cells.
 - A link's capacity is known only where the kernel gives its speed, and plays no part in the sum. BBR's estimate would be a better source.
 - Voters move only within their region. Which regions a cell uses goes by round trips and numbers of sites, not by what they have to spare.
 - Evening out counts is still a rule of its own. It may act only where the sum does not rise.

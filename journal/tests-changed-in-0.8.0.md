@@ -81,3 +81,8 @@ The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing.
 - `checkIndexes`, which follows each command in the tests of `core/lease`, also checks each session's unwritten and wanted records. It is only stricter.
 - A simulated controller ignores grants of keys that the model does not follow. Those crashed the model, so no test had any. Two new ones need a burst of them.
 - `deal_test.go` follows the renaming of `largeBurst`.
+## Placing by capacity
+
+- The case `density/slow-machine-keeps-voters` is new in this release. It first demanded that no voter change in the 30 s after status first said `placed`, and failed once with six voters: a needed voter then left a machine that it shared with another.
+  The planner does not promise that. The case now demands 30 s without a change within 150 s, and also that no voter returns to a site. That allows a late move, which the first form did not.
+- The stewards' model fleet can now give its passes surveys. The tests that do not ask for them are unchanged.

@@ -70,7 +70,7 @@ func (r *repairer) gains(v *view, led []*wire.Quorum) map[*wire.Quorum]float64 {
 			gains[quorum] = gain
 		}
 	}
-	if r.stirredAt.IsZero() || v.disturbed || len(gains) >= max(2, len(led)/stirredBy) {
+	if r.stirredAt.IsZero() || len(gains) >= max(2, len(led)/stirredBy) {
 		r.stirredAt = v.now
 	}
 	return gains

@@ -395,3 +395,18 @@ func BenchmarkMeasuredPass(b *testing.B) {
 		}
 	})
 }
+
+// Half of all voters could find a much quicker machine here. It would not shorten a failover, which ends with the slowest.
+func TestVotersOnOrdinaryMachinesStayAlthoughSomeAreQuicker(t *testing.T) {
+	f := newHostedFleet(t, 60, 114, 114, 114)
+	f.run(3 * time.Minute)
+	f.hosts.dearness = func(host uint64) float64 {
+		if everyFifth(host) {
+			return 0.4
+		}
+		return 1.3
+	}
+	copies := f.copiesIn(3 * time.Minute)
+	t.Logf("%d copies of %d seats", copies, len(f.seats()))
+	require.Less(t, copies, len(f.seats())/40)
+}

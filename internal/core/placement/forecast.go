@@ -131,20 +131,6 @@ func (l *loss) add(id group.ID, held uint64) bool {
 	return true
 }
 
-// machinesOf lists those of a region, each once.
-func (l *loss) machinesOf(regions ...string) (machines []*machine) {
-	seen := map[*machine]bool{nil: true}
-	for _, name := range regions {
-		region, _ := l.fleet.Region(name)
-		for _, site := range region.Sites {
-			if m := l.waits.machines[site.Name]; !seen[m] {
-				seen[m], machines = true, append(machines, m)
-			}
-		}
-	}
-	return machines
-}
-
 // heirsOn adds up the work of the heirs on a machine, if each region's is shared evenly among its sites.
 func (l *loss) heirsOn() map[*machine]float64 {
 	work := map[*machine]float64{}
@@ -186,7 +172,7 @@ func (l *loss) slowestCell(f *Forecast) (longest float64) {
 // heirsTime is the seconds that a region needs for its heirs and voters, if the quick machines take more of the records.
 func (l *loss) heirsTime(region string) float64 {
 	work, pace := l.inherited[region], 0.0
-	for _, m := range l.machinesOf(region) {
+	for _, m := range l.waits.machinesOf(region) {
 		work, pace = work+l.work[m], pace+m.pace(-l.freed[m])
 	}
 	return work / pace
@@ -195,7 +181,7 @@ func (l *loss) heirsTime(region string) float64 {
 // lacking says what the regions that inherit lack for the lost one's load, and all others for its replicas.
 func (l *loss) lacking() map[Resource]float64 {
 	w, lacks := l.waits, map[Resource]float64{}
-	for _, m := range l.machinesOf(l.lost) {
+	for _, m := range l.waits.machinesOf(l.lost) {
 		lacks[Processor] += l.freed[m]
 	}
 	var helpers []string
@@ -204,7 +190,7 @@ func (l *loss) lacking() map[Resource]float64 {
 			helpers = append(helpers, l.fleet.RegionOf(site))
 		}
 	}
-	for _, m := range l.machinesOf(slices.Compact(slices.Sorted(slices.Values(helpers)))...) {
+	for _, m := range l.waits.machinesOf(slices.Compact(slices.Sorted(slices.Values(helpers)))...) {
 		lacks[Processor] -= max(m.available-m.calm+l.freed[m], 0)
 	}
 	// With fewer regions left, no voter is replaced: each has all that it may.

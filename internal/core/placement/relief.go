@@ -15,6 +15,8 @@ const (
 	// long: by quickerFactor. Any other must find a machine whose pace is worthFactor times as high. Measurements wander by less,
 	// so the moves come to an end.
 	quickerFactor, worthFactor = 1.5, 2
+	// Some machine is always quicker. So a needed voter also stays unless it waits lateFactor times as long as is usual in its region.
+	lateFactor = 1.3
 	// Among many voters, some are always just short of those factors. Groups that have come to rest need this much more.
 	restedFactor = 1.3
 
@@ -95,7 +97,7 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, 
 			saved += overdraftGain
 		} else {
 			most = min(saved/leastFactor, saved-worthSeconds*s.weight())
-			if most <= 0 || saved <= gain || !s.needed() && !from.short() {
+			if most <= 0 || saved <= gain || !w.suffers(s, voters[i], margin) {
 				continue
 			}
 			fit = func(site string) bool { return s.worthMoving(from, w.machines[site], margin) && usable(site) }
@@ -109,6 +111,41 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, 
 
 // needed reports whether a failover would ask more of the voter than the calm does.
 func (s seat) needed() bool { return s.burst > s.calm }
+
+// suffers reports whether a seat's work waits long enough at a site to look for another.
+func (w *waits) suffers(s seat, site string, margin float64) bool {
+	m := w.machines[site]
+	if !s.needed() {
+		return m.short()
+	}
+	usual := w.usualIn(w.fleet.RegionOf(site))
+	return m.work[s.occasion]/m.pace(0) >= margin*lateFactor*max(s.burst, usual.work[s.occasion])/usual.pace
+}
+
+// usual is a region's median pace, and its machines' mean work on each occasion.
+type usual struct {
+	pace float64
+	work []float64
+}
+
+// usualIn is worked out once, for a region with some known machine.
+func (w *waits) usualIn(name string) usual {
+	if found, known := w.usual[name]; known {
+		return found
+	}
+	machines := w.machinesOf(name)
+	u, paces := usual{work: make([]float64, len(w.occasions)+1)}, make([]float64, len(machines))
+	for i, m := range machines {
+		paces[i] = m.pace(0)
+		for occasion, work := range m.work {
+			u.work[occasion] += work / float64(len(machines))
+		}
+	}
+	slices.Sort(paces)
+	u.pace = paces[len(paces)/2]
+	w.usual[name] = u
+	return u
+}
 
 // worthMoving compares how long the seat's own work would wait. A small one adds little
 // to the sum on any machine that others have left, but its writes would be as late there.

@@ -48,6 +48,7 @@ type waits struct {
 	machines  map[string]*machine
 	cells     map[group.ID]*wire.Survey_Cell
 	occasions map[string]int
+	usual     map[string]usual
 	// siteCores is what a site without replicas uses in the calm, and meanRate the events a second of a mean cell.
 	siteCores, meanRate float64
 	rooms               map[string]*wire.Echo_Room
@@ -68,6 +69,7 @@ func (s seat) weight() float64 { return s.calm + s.burst }
 func (p *Planner) Know(k Knowledge) {
 	w := p.waits
 	*w = waits{fleet: p.fleet, cells: map[group.ID]*wire.Survey_Cell{}, occasions: map[string]int{}, rooms: k.Rooms, keys: map[string]int64{}}
+	w.usual = map[string]usual{}
 	var reports []*wire.Survey_Site
 	for _, survey := range k.Surveys {
 		for _, site := range survey.GetSites() {
@@ -118,6 +120,20 @@ func (w *waits) share(id group.ID, leads bool) float64 {
 }
 
 func (w *waits) known() bool { return len(w.machines) > 0 }
+
+// machinesOf lists those of some regions, each once.
+func (w *waits) machinesOf(regions ...string) (machines []*machine) {
+	seen := map[*machine]bool{nil: true}
+	for _, name := range regions {
+		region, _ := w.fleet.Region(name)
+		for _, site := range region.Sites {
+			if m := w.machines[site.Name]; !seen[m] {
+				seen[m], machines = true, append(machines, m)
+			}
+		}
+	}
+	return machines
+}
 
 // burst is what the loss of a cell's region costs one of its surviving voters.
 func (w *waits) burst(id group.ID) float64 {
