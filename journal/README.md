@@ -95,6 +95,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 ## Scale
 
 - [How many sites a cell stores](cell-size.md): small cells against large.
+- [Cells of five sites](cells-of-five.md): the default, upgraded fleets, waiting for rest, and what an aged fleet costs.
 - [Where splitting ends](where-splitting-ends.md): a floor that keeps rounds full.
 - [Where the time goes](where-the-time-goes.md): 0.7.0 on 500 machines, beside its limit.
 - [Can every site have its own cell?](a-cell-for-each-site.md): what a cell costs.
@@ -118,6 +119,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Changing voters without losing the majority](changing-voters.md): splits in the middle of a change.
 - [A cluster's number of voters never changes](fixed-quorum-size.md): why only a restore resizes.
 - [Moving a home](moving-a-home.md): who finishes or undoes a move.
+- [Sending a home's values ahead](staged-moves.md): a freeze that does not depend on the bytes.
 - [Finding a leader that gives no reset](request-routing.md): routing round silent voters.
 
 ## Old disks, restores and recoveries

@@ -86,3 +86,6 @@ The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing.
 - The case `density/slow-machine-keeps-voters` is new in this release. It first demanded that no voter change in the 30 s after status first said `placed`, and failed once with six voters: a needed voter then left a machine that it shared with another.
   The planner does not promise that. The case now demands 30 s without a change within 150 s, and also that no voter returns to a site. That allows a late move, which the first form did not.
 - The stewards' model fleet can now give its passes surveys. The tests that do not ask for them are unchanged.
+## The drills' set-up
+
+A controller has requests in flight in proportion to its records. The set-up may also take 0.1 µs longer for each byte of the values, since on narrow links it ran out of time and gave no verdict. No limit of a later step has changed.

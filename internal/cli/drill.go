@@ -91,7 +91,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.BoolVar(&o.Loopback, "loopback", false, "do without the test network, and so without delay")
 	flags.BoolVar(&o.ClientTLS, "client-tls", false, "make controllers use TLS, as nodes always do")
 	flags.DurationVar(&o.Warmup, "warmup", o.Warmup, "how long traffic runs before it is measured")
-	flags.DurationVar(&o.RestLimit, "rest-limit", 0, restUsage+" (default: 5m from 512 MiB of records, and else 0)")
+	flags.DurationVar(&o.RestLimit, "rest-limit", 0, restUsage+" (default: 10m from 512 MiB of records, and else 0)")
 	flags.DurationVar(&o.Calm, "calm", o.Calm, "how long traffic is measured before the fault")
 	flags.DurationVar(&o.FaultFor, "fault-for", 0, "the least that a fault lasts (default: the drill's own time)")
 	if scenario.Name == "region-dark" {

@@ -14,7 +14,7 @@ const (
 	defaultCluster = "kestrel"
 
 	// After a region's loss all of a cell's values pass through each surviving voter twice, so cells are small. With five
-	// sites to a cell each site has one replica, and smaller cells would take no work off any. See journal/cell-size.md.
+	// sites to a cell each site has one replica, and smaller cells would take no work off any. See journal/cells-of-five.md.
 	defaultSitesPerCell = 5
 
 	votersPerRegion = 2

@@ -19,7 +19,7 @@ const (
 	loadShowsAfter = 20 * time.Second
 	restPoll       = 2 * time.Second
 	// A fleet of restsFrom bytes may have cells to split, which takes minutes on narrow links. A record counts as recordBytes and its value.
-	restsFrom, recordBytes, longRest = 512 << 20, 1 << 10, 5 * time.Minute
+	restsFrom, recordBytes, longRest = 512 << 20, 1 << 10, 10 * time.Minute
 )
 
 // UsualRestLimit is the RestLimit for a drill on one machine. A small fleet is founded as it will stay, and need not be waited for.
