@@ -32,8 +32,13 @@ Founding a cell, or moving a sound voter, used to make the balancer forget its l
 The balancer acts on six periods of 10 s, and a drill cannot wait that long to learn that nothing will happen. So after each period the steward also plans as if that period's load will last, and status gives the result as due.
 A fleet with nothing to do was at rest 20.6 s after its traffic began, which is the least that a drill waits. Doubts before the calm were never counted, and now have a figure of their own.
 
+**The first runs across machines never came to rest:** each large region had 6 to 26 homes to move, in a new fleet with an even load. A few of the drill's records are far busier than the rest, so its cells get from 540 to 1,210 changes a second by chance.
+A cell shed homes at 1.5 times the idlest one's load, and among 23 or 90 cells that ratio was up to 1.9 or 2.2. The limit now widens with the number of cells.
+Comparing with the median would have been at the brink, at 1.496, and would not fill an idle cell beside one hot home. The fix is tested on the balancer's model with those figures, and not across machines.
+
 The slice's set-up took 47 s. Each controller had the same number of requests in flight, and the largest have three times the mean's records. They now have more in proportion.
 An uneven fleet of 60,000 records at 160 ms then took 21.8 s, where it had taken 32.2. Scaling within each process alone gave 26.6.
+**On the slice it gained nothing:** 45 and 46 s. So something else bounds it there, most likely the machines.
 
 ## What grows with the cells
 

@@ -18,6 +18,9 @@ const (
 	balancePeriods = 6
 	busyRate       = 500
 	skew           = 1.5
+	// The busiest and the idlest of many cells lie far apart by chance. So the skew of loads is
+	// larger by widening for each doubling of the cells beyond fewCells: 2.3 for 23 cells, and 2.8 for 90.
+	fewCells, widening = 4, 0.3
 	// Then all busy cells shed down to evenEnough times the idlest's, so that none is left at the brink.
 	evenEnough = 1.15
 	// A move must narrow the gap between its two cells by this share of the busier one's load.
@@ -117,7 +120,8 @@ func (b *balancer) plan(cells []group.ID, expected map[string]float64) []planned
 		return nil
 	}
 	size := func(h *homeLoad) float64 { return max(h.size(), expected[h.Name]) }
-	sizes, loads := newScale(size, largeCell), newScale((*homeLoad).load, busyRate)
+	sizes := newScale(size, largeCell, skew)
+	loads := newScale((*homeLoad).load, busyRate, skew+widening*max(math.Log2(float64(len(cells))/fewCells), 0))
 	movable := map[group.ID][]*homeLoad{}
 	for _, name := range slices.Sorted(maps.Keys(b.homes)) {
 		home := b.homes[name]
@@ -156,15 +160,15 @@ func (b *balancer) foreseen() *balancer {
 // scale is one measure of a region's cells.
 type scale struct {
 	of func(*homeLoad) float64
-	// heavy is the least for which a cell sheds homes.
-	heavy float64
+	// heavy is the least for which a cell sheds homes, and skew how many times the lightest cell's that must be.
+	heavy, skew float64
 	// totals follows the planned moves, and recent has the cells' totals in each of the last periods.
 	totals map[group.ID]float64
 	recent map[group.ID][balancePeriods]float64
 }
 
-func newScale(of func(*homeLoad) float64, heavy float64) *scale {
-	return &scale{of, heavy, map[group.ID]float64{}, map[group.ID][balancePeriods]float64{}}
+func newScale(of func(*homeLoad) float64, heavy, skew float64) *scale {
+	return &scale{of, heavy, skew, map[group.ID]float64{}, map[group.ID][balancePeriods]float64{}}
 }
 
 func (s *scale) add(home *homeLoad, periods []float64) {
@@ -192,7 +196,7 @@ func (s *scale) above(cells []group.ID, factor float64, other group.ID) []group.
 // even plans moves from the heaviest cells of one scale to the lightest.
 func even(cells []group.ID, movable map[group.ID][]*homeLoad, by, loads *scale) (moves []plannedMove) {
 	lightest := slices.MinFunc(cells, by.compare)
-	for shedding := by.above(cells, skew, lightest); len(shedding) > 0; {
+	for shedding := by.above(cells, by.skew, lightest); len(shedding) > 0; {
 		from, to := slices.MaxFunc(shedding, by.compare), slices.MinFunc(cells, by.compare)
 		harmless := slices.DeleteFunc(slices.Clone(movable[from]), func(h *homeLoad) bool {
 			return loads.totals[to]+h.load() > max(loads.totals[from], idleRate)

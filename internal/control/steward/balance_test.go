@@ -251,3 +251,18 @@ func TestMovesAreForeseenAfterOnePeriod(t *testing.T) {
 		require.Equal(t, r.run(time.Hour, 0), foreseen)
 	}
 }
+
+// The extremes are those of a new fleet of 20 million records, a few of which are far busier than the rest.
+func TestChanceDifferencesAmongManyCellsMoveNoHome(t *testing.T) {
+	for _, region := range []struct {
+		cells           int
+		idlest, busiest float64
+	}{{23, 622, 1207}, {90, 537, 1183}} {
+		cells := slices.Repeat([][]float64{times(5, 830.0/5)}, region.cells)
+		cells[0], cells[1] = times(5, region.idlest/5), times(5, region.busiest/5)
+		r := newLoadedRegion(cells...)
+		require.Empty(t, r.run(time.Hour, 0.05))
+		r.homes["1-0"].rate += 600
+		require.NotEmpty(t, r.run(2*time.Minute, 0.05), "a cell with twice the mean sheds homes")
+	}
+}
