@@ -80,6 +80,9 @@ The first build with a window ran four times on 67 machines, with other changes 
 
 That was not traced. By reading, a node that asks has to find and dial the cell's new leader first, so its acquire arrives after the first deal. It and the first write then each wait for a commit behind a window of others' writes.
 
+In those runs the table of the last cells has up to six ending within 0.2 s of each other, and we looked for a timer that they share. The leaders' logs of a later run show that two of them had dealt everything 3 and 5 s before.
+The table files a record under the cell of its owner's site, and handoffs give most sites a few records of other cells. So the slowest cell's time probably shows in the other rows.
+
 On the grown fleet a later build had a gap of 5.6 s at the median and 16.5 s at p99, and an heir was evicted in a cell whose commits took 3 s. The window does not protect such a cell for long, since all must be dealt by 9 s.
 By reading, it also took that cell's heirs for stuck, and tripled. It now waits for three commits before it does, which only a unit test has checked.
 
