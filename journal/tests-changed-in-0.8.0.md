@@ -55,11 +55,12 @@ These changes are model-made, and want a second reader. [Six voters](six-voters.
 
 | Test | Change | Why |
 |---|---|---|
-| Cases that use `lib/launcher.py` | The runner names the spread `2-2-1` in their topologies, unless they are in `default-voters.txt` | They aim their faults at five voters, which they had before and existing fleets keep |
+| Cases that use `lib/launcher.py` or `lib/blackbox.py` | The runner names the spread `2-2-1` in their topologies, unless they are in `default-voters.txt` | They aim their faults at five voters, which they had before and existing fleets keep |
 | The drills `burst-reboot`, `dark-then-reboot` and `parents-stopped`; the admin tests that use `startFive`; `TestAFeedMissesNothingThroughRestartsMovesAndNewVoters`; the steward's `newFleet` | Name five voters | The same. `burst-reboot-of-six` is new, and allows no operator |
 | The simulator's check that an entry is on a majority | Six voters count as five while the committed log has one benched | That is the new rule. At all other times it still demands four |
 | `TestApplyingAFileMakesTheMapsDescribeIt`, `TestANewRegionIsFoundedOnSitesThatAnswer`, `TestNoFileChangesTheNumberOfVoters`, `TestAFormatIsTurnedOnJustWhenThatStopsNoNodeAndNoGroup` | Expect six voters, of which three are no majority | Their fleets now get six |
 | `TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns` | Its limit of eight copies at once begins after the rescues, which must now all be done in 20 s | [Rescues no longer take turns](quick-repair.md) |
+| The streams of virtual time | A window that was halved for a segment which was only late is restored, as Linux does | It stayed small for good after a round trip grew. With six voters `TestVirtualLatenessStartsLittleWorkAndHidesNoDeath/1.6s` then failed 5 runs of 8, where the same lateness on the real kernel passed 3 of 3. The test itself is unchanged |
 | `TestParse` | A file that names no spread has none | It now depends on the cluster's voters |
 
 ## Staged moves

@@ -29,6 +29,7 @@ func devCommand() *cobra.Command {
 	var (
 		regions, sites int
 		spec           launch.Spec
+		settings       topology.Settings
 	)
 	command := &cobra.Command{
 		Use:   "dev",
@@ -41,6 +42,10 @@ Run again with the same directory, it restarts the same cluster with its data.`,
 			if regions < 1 || regions > topology.MaxRegions || sites < 1 || sites > maxDevSites/regions {
 				return codedError{exitUsage, fmt.Errorf("a dev cluster has 1 to %d regions and 1 to %d sites in all", topology.MaxRegions, maxDevSites)}
 			}
+			if err := settings.CheckSpread(); err != nil {
+				return codedError{exitUsage, err}
+			}
+			spec.Customize = func(fleet *topology.Topology) { fleet.Settings.VoterSpread = settings.VoterSpread }
 			spec.Sites = slices.Repeat([]int{sites}, regions)
 			open := launch.Create
 			if launch.Exists(spec.Dir) {
@@ -62,6 +67,7 @@ Run again with the same directory, it restarts the same cluster with its data.`,
 	command.Flags().IntVar(&regions, "regions", 3, "the number of regions")
 	command.Flags().IntVar(&sites, "sites", 3, "the number of sites in each region")
 	command.Flags().StringVar(&spec.Dir, "dir", "kestrel-dev", "the `directory` for configuration, data and logs")
+	command.Flags().StringVar(&settings.VoterSpread, "voter-spread", "", "a new cluster's voters in each region, such as 2-2-1 (default: 2-2-2 where that fits)")
 	command.Flags().BoolVar(&spec.ClientTLS, "tls", false, "make a new cluster's clients present certificates, as in production")
 	return command
 }

@@ -50,6 +50,10 @@ type sender struct {
 	roundTrip, leastRoundTrip time.Duration
 	// shrunk is when the window was last halved, and moved when the other end last acknowledged more.
 	shrunk, moved time.Duration
+	// doubted is the segment for which it was, and these are from before that.
+	doubted      *segment
+	windowBefore int
+	shrunkBefore time.Duration
 	// timeouts counts the timer's rings since anything was acknowledged. It is due at alarm, if armed.
 	timeouts int
 	// alarms numbers the events that look at the timer, of which only the latest counts.
@@ -115,6 +119,10 @@ func (c *conn) acknowledge(upTo int64, latest *segment, sentAt time.Duration) {
 	}
 	now := c.network.now()
 	c.measure(now - sentAt)
+	if latest == c.doubted && sentAt == latest.firstSent {
+		// It was only late. Linux then undoes what it did about the loss.
+		c.window, c.shrunk, c.doubted = max(c.window, c.windowBefore), c.shrunkBefore, nil
+	}
 	c.noteArrival(latest)
 	for c.flight.Len() > 0 && c.flight.Front().end() <= upTo {
 		c.noteArrival(c.flight.PopFront())
@@ -154,6 +162,9 @@ func (c *conn) noteArrival(s *segment) {
 // repair sends a segment again. As with BBR, a loss slows the stream only if a queue has grown.
 func (c *conn) repair(s *segment) {
 	if now := c.network.now(); c.queues() && now-c.shrunk > c.roundTrip {
+		if c.doubted == nil || c.doubted.arrived {
+			c.doubted, c.windowBefore, c.shrunkBefore = s, c.window, c.shrunk
+		}
 		c.window, c.shrunk = max(c.window/2, leastWindow), now
 	}
 	c.transmit(s)
