@@ -61,6 +61,7 @@ These changes are model-made, and want a second reader. [Six voters](six-voters.
 | `TestApplyingAFileMakesTheMapsDescribeIt`, `TestANewRegionIsFoundedOnSitesThatAnswer`, `TestNoFileChangesTheNumberOfVoters`, `TestAFormatIsTurnedOnJustWhenThatStopsNoNodeAndNoGroup` | Expect six voters, of which three are no majority | Their fleets now get six |
 | `TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns` | Its limit of eight copies at once begins after the rescues, which must now all be done in 20 s | [Rescues no longer take turns](quick-repair.md) |
 | The streams of virtual time | A window that was halved for a segment which was only late is restored, as Linux does | It stayed small for good after a round trip grew. With six voters `TestVirtualLatenessStartsLittleWorkAndHidesNoDeath/1.6s` then failed 5 runs of 8, where the same lateness on the real kernel passed 3 of 3. The test itself is unchanged |
+| The drill `memory-cap` | Restarts the voters beyond a majority, and not all beyond the third | That is two of five, as before, and two of six |
 | `TestParse` | A file that names no spread has none | It now depends on the cluster's voters |
 
 ## Staged moves

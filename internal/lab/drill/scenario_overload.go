@@ -100,7 +100,7 @@ var overloadScenarios = []Scenario{
 			for _, flood := range []load.Flood{{Kind: load.Lists, Callers: 100}, {Kind: load.Reads, Callers: 500}, {Kind: load.Watches, Callers: 2000}, {Kind: load.Writes, Callers: 200}} {
 				d.flood(spell{name: string(flood.Kind), greedy: greedy, bystanders: d.all()}, flood)
 			}
-			replaying := d.voters(d.cells[0])[majority:]
+			replaying := d.voters(d.cells[0])[len(d.cells[0].Voters)/2+1:]
 			d.killNodes(replaying)
 			d.startNodes(replaying)
 			d.expect(d.awaitReady(replaying))
