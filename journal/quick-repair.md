@@ -29,7 +29,19 @@ The digests are SHA-256, cut to 16 bytes. Clients choose the values, and a colli
 
 ## Figures
 
-FIGURES
+    kestrel drill region-dark --regions 4 --sites 5 --records 133000 --writes 3300 --value-bytes 1300 --rest-limit 0 --warmup 3s --calm 3s --repair
+
+Its four cells have the grown fleet's size, 47 MB each. This is one run on four cores, with no limit on links. The old code was not run beside it, and no larger fleet was.
+
+| Measure | Result | Target |
+|---|---|---|
+| Slack in every group | By the drill's first look, at 6.1 s | 15 s |
+| Five voters | 18.9 s | 60 s |
+| All six | 31.7 s | |
+| From the parent's wish to the installed copy | About 4 s across regions, and 2 s within one | |
+| Others' stall at p99, failover included | 307 ms, where the calm's writes took 183 | Twice the calm's |
+
+`dark-then-reboot` once failed on virtual time, because a parent took a cell that had just been filled for a light one, and rescued it after 5 s. Its statistics were up to 10 s old. It now reads those of such cells again.
 
 ## What remains
 

@@ -37,17 +37,18 @@ A spare voter helps only if nothing waits for it. Three rules see to that, in `r
 1. Heartbeats say how tired a voter is. Within a region the fresher stands first. One whose work is late leaves the heirs to its neighbour, reads no values ahead, and applies nothing until the bench is done.
 2. A new leader that starves hands over to a fresh neighbour at once. It used to wait for 5 s.
 3. The leader passes over a follower that lacks an entry 0.4 s after its commit, or is the only tired one. Heirs send it no copies, and its log waits until the burst is over.
+   If first writes queue for as long, bytes are the limit, and it passes over whichever is furthest behind.
 
 ## Figures
 
     kestrel drill region-dark --sites 5,8,4 --records 85000 --writes 1000 --site-cpu 1 --warmup 0s --calm 1s --fault-for 1s --slow-survivor near
 
-One cell of 25,000 records is lost. Each figure is the write gap at p99 in one run, in seconds, on four cores of a busy machine. The rules were not measured apart.
+One cell of 25,000 records is lost. Each figure is the write gap at p99 in one run, in seconds, on four cores of a busy machine. The rules were not measured apart, and these runs lack the last sentence of the third.
 
 | The slow survivor, at 0.1 of a core | `2-2-1`, with the rules | `1-2-2`, with them | Six, with only the bench | Six, with both |
 |---|---|---|---|---|
-| None | | | | NONE |
-| The near follower | 3.43 | 2.67 | 2.82 | NEAR |
+| None | | | | 2.89, 2.43, 2.48 |
+| The near follower | 3.43 | 2.67 | 2.82 | 2.57, 2.47, 2.95 |
 | A far follower | | | | 2.51 |
 | The next leader | | | 4.08 | 3.32 |
 
@@ -64,6 +65,21 @@ The 4.40 ran beside another drill, and the 4.23 before a tired voter put off app
 
 **A follower that cannot even keep up with the calm still adds two thirds to the gap.** It took up to 0.9 s for each answer, and four rounds need it: the vote, the leader's first entry, and the two of the bench.
 Two of those could go, if the bench were one entry that left with the first, and if a recovery election counted a change that it has not applied. That needs a new model. The vote would remain, as it does with `2-2-1`.
+
+## Narrow links
+
+    kestrel drill region-dark --sites 5,10,10 --sites-per-cell 1 --records 111000 --writes 667 --value-bytes 4096 --site-bandwidth 100Mbit --rest-limit 0 --wanted 0.01 --warmup 3s --calm 2s --fault-for 1s
+
+That is the workload Heavy with **a third of its records and writes,** on four cores, in the layout that it comes to rest in. By its bytes, the limit is 3.1 s with three copies and 3.4 s with four. Each row is one run.
+
+| Voters | Write gap p50 / p99, s | Wanted records, p99 | Others' stall p99 | Drops at uplinks | The calm's bytes, MB/s |
+|---|---|---|---|---|---|
+| `2-2-1` | 3.33 / 5.75 | 4.52 | 0.71 | 127,162 | 9.7 |
+| Six | 4.01 / 6.80 | 5.54 | 1.16 | 169,710 | 13.5 |
+| **Six, passing one over when first writes queue** | 3.51 / 5.18 | 3.56 | 1.15 | 215,655 | |
+
+**At this rate the whole of Heavy would take 12 s or more, and miss its 10 s.** It was not run. The uplinks overflow, and wanted records wait as long as the rest, so we suspect connections that stand after a loss. That was not traced.
+With a third of the bandwidth too, six voters did not finish the set-up in its 82 s, and 244 records changed owner in it. Five were not tried there.
 
 ## The price
 

@@ -92,10 +92,24 @@ func (all absences) missed(now time.Time, s seat) bool {
 	return (a.silence >= missedAfter || a.light && a.silence >= lightMissedAfter) && now.Sub(a.since) >= confirmMissed
 }
 
+// seemsLight reports whether a cell may be rescued early in the next moments, for the sake of its size.
+func (all absences) seemsLight(id group.ID, now time.Time) bool {
+	for s, a := range all {
+		if s.id == id && id.IsCell() && a.pressing(now) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a absence) pressing(now time.Time) bool {
+	return a.exposes && a.light && now.Sub(a.since) < lightMissedAfter+passPeriod
+}
+
 // pressing reports whether some group may need a rescue in the next moments.
 func (all absences) pressing(now time.Time) bool {
 	for _, a := range all {
-		if a.exposes && a.light && now.Sub(a.since) < lightMissedAfter+passPeriod {
+		if a.pressing(now) {
 			return true
 		}
 	}

@@ -151,7 +151,8 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 	fresh := make([]*wire.Stats, len(v.own.Quorums))
 	var reads sync.WaitGroup
 	for i, quorum := range v.own.Quorums {
-		if id := group.ID(quorum.Group); v.leaders[id] != nil && (due || len(uncreated(v.own, id, p.stats[id])) > 0) {
+		// A cell that has just filled up must not pass for light, and be copied before its turn.
+		if id := group.ID(quorum.Group); v.leaders[id] != nil && (due || p.repairer.absences.seemsLight(id, v.now) || len(uncreated(v.own, id, p.stats[id])) > 0) {
 			reads.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 				defer cancel()

@@ -156,7 +156,7 @@ func (r *Replica) spares(p *peer) bool {
 	})
 }
 
-// slowestFollower is the voter that is furthest behind, if that is too far, or else the only one whose work is late.
+// slowestFollower is the voter that is furthest behind, if that is too far or first writes queue, or the only one whose work is late.
 func (r *Replica) slowestFollower() *peer {
 	var last, tired *peer
 	alone := true
@@ -174,8 +174,11 @@ func (r *Replica) slowestFollower() *peer {
 	switch {
 	case last != nil && r.lackedFor(last.following.saved) > passedOverAfter+r.distance(last.Site)-r.steering.quorumRoundTrip:
 		return last
-	case alone:
+	case alone && tired != nil:
 		return tired
+	case r.awaitsCopiedFrames() && r.now-r.proposals.pending[0].since > passedOverAfter+r.steering.quorumRoundTrip:
+		// All are slow, so bytes are the limit, and a copy less saves a fifth of them.
+		return last
 	}
 	return nil
 }
