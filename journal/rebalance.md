@@ -42,3 +42,6 @@ The scene of the problem now takes 2.8 s, and ends with 1,000 records at each of
 - **A rebalance would have yielded to itself.** A node takes a page of unasked grants for a failover, and a cell takes the first writes of inherited records for one. Both then hold chores back for up to 15 s. So a lease remembers that it came by a rebalance. A record has no byte left, so that is one of its shared traits.
 - **Every tenant saw every other's controllers.** Nodes put `/`, the prefix of no key, at the head of each session's list, and `limits.Meet` finds that it meets any prefix that holds in all homes. The test with two certificates showed it.
 - **A quiet pool with bundles ended with "repeat the call".** A large bundle had overshot, and only records that had just moved could have made up for it. That is now an error only if controllers came or went.
+- **At first it never yielded.** The test with stand-in cells passed, but a run through a region's loss went straight on. Loading a cell's state had dropped the hook through which it asks for the replica's load.
+  The first guess was a census that had waited for a lost leader, and so had old word from the other cells. That can happen too, so the pages of lots now say whether a failover has begun.
+  With both, a run waited from 1.7 to 4.5 s after the loss, and what it had recalled just before still moved. The table's runs are from before this. The second took 19.4 s when it was repeated.

@@ -48,7 +48,7 @@ type errand struct {
 	query   *wire.PoolQuery
 	records int
 	givers  []*balance.Member
-	pages   []*wire.PoolAnswer_Page
+	answer  *wire.PoolAnswer
 	moves   []move
 }
 
@@ -68,9 +68,13 @@ func (r *run) advance(ctx context.Context, plan *balance.Plan, cells []group.ID,
 	}
 	even := plan.Even()
 	errands, more := r.errands(plan, cells, census)
-	inParallel(errands, func(e *errand) { e.pages = r.Cells.AskPool(ctx, e.cell, e.query).GetPool().GetPages() })
+	inParallel(errands, func(e *errand) { e.answer = r.Cells.AskPool(ctx, e.cell, e.query).GetPool() })
+	// A census that has waited for a lost leader's successor has the other cells' word from before the failover.
+	if slices.ContainsFunc(errands, func(e *errand) bool { return yieldsToFailover(e.answer) }) {
+		return nil
+	}
 	for _, e := range errands {
-		for i, page := range e.pages {
+		for i, page := range e.answer.GetPages() {
 			r.choose(plan, e, e.givers[i], page)
 		}
 	}

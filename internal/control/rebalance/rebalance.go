@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config, request *kestrelv1.RebalanceRequest
 		Config: config, request: request, began: time.Now(), windows: map[uint64]*balance.Window{}, unheard: map[uint64]time.Time{},
 		moved: map[uint64]struct{}{}, refusals: map[source]int{}, pass: newPass(balance.ToShares),
 	}
-	for reportedAt := (time.Time{}); ; {
+	for reportedAt, obstacle := (time.Time{}), ""; ; {
 		began := time.Now()
 		progress, pause, err := r.step(ctx)
 		if err != nil {
@@ -94,8 +94,8 @@ func Run(ctx context.Context, config Config, request *kestrelv1.RebalanceRequest
 		if progress.Done {
 			return report(progress)
 		}
-		if time.Since(reportedAt) >= reportPeriod {
-			reportedAt = time.Now()
+		if time.Since(reportedAt) >= reportPeriod || progress.Detail != obstacle {
+			reportedAt, obstacle = time.Now(), progress.Detail
 			progress.Detail = fmt.Sprintf("%d moved, %d on their way, %d to go%s", progress.Moved, progress.Moving, progress.Remaining, progress.Detail)
 			if err := report(progress); err != nil {
 				return err
@@ -149,10 +149,12 @@ func (r *run) step(ctx context.Context) (_ *kestrelv1.RebalanceProgress, pause t
 	return progress, stepPeriod, nil
 }
 
+func yieldsToFailover(cell *wire.PoolAnswer) bool { return cell.GetFailingOver() && cell.Busy }
+
 // obstacleIn says why a census is no ground for moves, if it is not.
 func obstacleIn(census route.PoolCensus, awaited *balance.Member) string {
 	switch {
-	case slices.ContainsFunc(census.Answers, func(cell *wire.PoolAnswer) bool { return cell.GetFailingOver() && cell.Busy }):
+	case slices.ContainsFunc(census.Answers, yieldsToFailover):
 		return "a failover comes first"
 	case len(census.Missing) > 0:
 		return "these cells do not answer: " + strings.Join(census.Missing[:min(len(census.Missing), 5)], ", ")

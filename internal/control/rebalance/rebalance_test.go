@@ -92,7 +92,7 @@ func (f *fleet) CountPool(_ context.Context, cells []group.ID, _ string) (census
 
 func (f *fleet) AskPool(_ context.Context, cell group.ID, query *wire.PoolQuery) *wire.Answer {
 	defer f.enter()()
-	answer := &wire.PoolAnswer{}
+	answer := &wire.PoolAnswer{Busy: f.failingOver, FailingOver: f.failingOver}
 	for _, source := range query.Sources {
 		page, left := &wire.PoolAnswer_Page{}, int(source.Records)
 		for i := source.After; i < uint64(len(f.lots)) && page.Next == nil; i++ {
@@ -230,6 +230,22 @@ func TestARunWaitsForAFailoverAndForASilentMemberAndCanBeStopped(t *testing.T) {
 		}
 		held, _ := f.even(t, &kestrelv1.RebalanceRequest{})
 		require.Equal(t, []int{50, 50, 0}, held)
+	})
+}
+
+func TestAFailoverThatBeginsAfterTheCensusStopsTheStep(t *testing.T) {
+	play(t, func(t *testing.T, f *fleet) {
+		f.give(f.join("east", 100), 100, 1)
+		f.join("east", 100)
+		time.AfterFunc(50*time.Millisecond, func() {
+			defer f.enter()()
+			f.failingOver = true
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := f.run(ctx, &kestrelv1.RebalanceRequest{})
+		require.ErrorIs(t, err, route.ErrUnknown)
+		require.False(t, slices.ContainsFunc(f.lots, func(l *lot) bool { return l.moves > 0 }))
 	})
 }
 

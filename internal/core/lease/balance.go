@@ -20,12 +20,12 @@ type Chores interface {
 
 func (s *State) queryPool(query *wire.PoolQuery) *wire.Answer {
 	answer := &wire.PoolAnswer{}
+	if s.Chores != nil {
+		answer.Busy = !s.Chores.May(&s.balancing)
+		answer.FailingOver = s.Chores.Load() == order.FailingOver
+	}
 	if len(query.GetSources()) == 0 {
 		answer.Members = s.members(query.GetPool())
-		if s.Chores != nil {
-			answer.Busy = !s.Chores.May(&s.balancing)
-			answer.FailingOver = s.Chores.Load() == order.FailingOver
-		}
 		return &wire.Answer{Pool: answer, Stats: &wire.Stats{Homes: s.movedHomes()}}
 	}
 	left, returning := maxBalanced, s.originsTakingBack()

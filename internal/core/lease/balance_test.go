@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/order"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
@@ -102,4 +103,19 @@ func TestARebalanceMovesNothingOutOfItsPoolOrPrefixesOrPastAQueue(t *testing.T) 
 	c.expect(wire.Code_QUEUED, acquire(8, "h/a"))
 	require.Empty(t, c.lotsOf(1))
 	require.Zero(t, c.ok(rebalanceTo(6, lot)).Count)
+}
+
+type failingOver struct{}
+
+func (failingOver) Load() order.Load            { return order.FailingOver }
+func (failingOver) May(chore *order.Chore) bool { return chore.May(0, order.FailingOver) }
+
+func TestACellTellsARebalanceOfAFailoverAlsoAfterItIsLoadedAgain(t *testing.T) {
+	c := newCell(t)
+	c.Chores = failingOver{}
+	c.Save()
+	require.NoError(t, c.Load(c.memory, c.memory.scan))
+	for _, answer := range []*wire.PoolAnswer{c.askPool(), c.askPool(&wire.PoolQuery_Source{Session: 1})} {
+		require.True(t, answer.Busy && answer.FailingOver)
+	}
 }

@@ -250,7 +250,7 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	records := newRecordStore()
 	*s = State{
-		Cell: s.Cell, RevertWaits: s.RevertWaits, chronicle: &chronicle{},
+		Cell: s.Cell, RevertWaits: s.RevertWaits, Chores: s.Chores, chronicle: &chronicle{},
 		Unfit: s.Unfit, RegionOf: s.RegionOf, Unheard: s.Unheard, Missed: s.Missed, timer: s.timer, table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: records.byKey(), owedLots: newOwedLots(), contested: records.byKey(), lent: records.byKey(),
 		homes: map[string]*home{}, records: records, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordIndex{}, changed: map[string]struct{}{},
