@@ -39,6 +39,18 @@ We had left out the stalls at first, taking them to make a node short. On virtua
 Many more of a dark region's sessions now have patience, so its loss must not depend on that. It used to cost them the warning, and up to a period. A sponsor now decides a period ahead and takes that back if the region is heard,
 and counts its own region as present. In 200 seeds of `TestNodesThatStallBuyADarkRegionNoTime`, deciding ahead took the median from 2.10 to 1.95 s and the slowest from 3.65 to 3.05 s. The last rule then took that seed under 2.8 s.
 
+### On real machines
+
+With these rules but for the stalls, and with much else changed, the slice evicted nobody in four runs of four, and had 51 to 5,069 doubts. Its detection stayed at 1.51 to 1.57 s.
+
+One run of the grown fleet, on 493 machines, still evicted 1,122 leases, in two other ways:
+
+- In a lost cell, whose commits took 3.3 s, an heir's touch had waited 5.8 s. Twenty sessions were late, and the cell did not count as starved, since its timers were punctual.
+  A cell in a burst now waits 3 s more for a session that its sponsors hear, if several nodes are late. Longer would break the 15 s. This has only been tested on the register, so we do not know that 3 s would have been enough.
+- In the set-up, one starved node got no touch through to a cell for 9 s. That was not traced.
+
+Right after the fault, hundreds of nodes there also waited 2 to 3.5 s for two sponsors' answers. The twelve that we sampled were all in regions that inherit. That was not traced either.
+
 ## The order
 
 Package `core/order` has it. Go runs goroutines as equals, and a thread of low priority would hold up the collector, so the order is kept by holding lower classes back.
@@ -70,6 +82,20 @@ So the rate does not fall far past capacity, and did not before. The change is i
 **A wider ramp lost again:** at 300 KiB `overload/squeeze` saved 58% of its writes from 10 to 25 s after the squeeze, where 96 KiB saved 86%.
 
 In the squeeze itself that fleet still saves only a tenth of its writes. Its 80 nodes then have one core, and we take their renewals, heartbeats and wake-ups to need nearly all of that.
+
+## Other bursts
+
+These are single runs on four cores. The first three are [the drill of 64 nodes](bugs/power-cut-evicts-owners.md), and the lighter load has 2,500 writes, 250 reads and 70 searches a second.
+
+| Drill | Cores busy in the calm, % | Leases evicted |
+|---|---|---|
+| `power-cut`, two runs of two builds | About 90 and 95 | **1, and 5,007** |
+| `power-cut`, lighter | 75 | **1** |
+| `blackout`, lighter | 76 | 0 |
+| `overload/burst-collapses-busy-heirs`, with `BUSY=0.9` and a spinner of up to 80% | 69 | 0, with all written after 18 s |
+
+**So a power cut on full machines still evicts.** Every session that we looked at had got no useful touch through for 8 to 26 s, while the restarted nodes filled the cores. The single leases were handoffs to a session that was a stranger in the cell.
+The collapse case never reached 85%, even with the larger spinner.
 
 ## Adding threads
 

@@ -14,6 +14,9 @@ import (
 
 // mayBlame reports whether a session's silence is its own fault.
 func (r *Register) mayBlame(e *entry, withdrawn bool, commitTime time.Duration) bool {
+	if r.burstHoldsTouchOf(e) {
+		return false
+	}
 	spent := r.now >= r.budgetEnds(e)
 	hadItsChance := withdrawn && r.servedThroughWithdrawal(e, commitTime) || (!withdrawn || spent) && r.servedWhileDue(e)
 	if !spent {
@@ -72,6 +75,13 @@ func (r *Register) mayHoldTouchOf(e *entry) bool {
 func (r *Register) holdsTouchOf(e *entry) bool {
 	shared := e.starved && 2*r.timelyStarved >= r.timely || r.now-r.crowdLateAt < permitTime
 	return r.Starved && shared && r.showsLife(e) && r.now-min(e.dueAt, e.excusedSince) < longestExcuse
+}
+
+// burstHoldsTouchOf reports whether the session's touch likely waits behind a burst: its sponsors hear it, and several other nodes'
+// are late too. A cell need not be short of processor time for that. It waits only the 3 s that promise 3 leaves after a permit.
+func (r *Register) burstHoldsTouchOf(e *entry) bool {
+	shared := r.Bursting && r.now-r.crowdLateAt < touchEvery
+	return shared && e.seen && e.unsoundSince(r.now) == Never && r.now < e.aliveAt+permitTime+touchEvery
 }
 
 // showsLife needs a session that has reached the cell since this replica began to serve. It must have sent a touch

@@ -16,6 +16,7 @@ import (
 // strainedCell has ten sessions. The first is last touched at 9 s, and so are as many others as are late.
 type strainedCell struct {
 	starved, swamped bool
+	bursting         bool
 	late             int
 	// The first session's last permit names no supports, or it has none at all.
 	unnamed, untouched bool
@@ -48,6 +49,7 @@ func (c strainedCell) endsFirstAt(t *testing.T) time.Duration {
 	}
 	r := NewRegister(0)
 	r.Starved, r.Swamped = c.starved || c.swamped, c.swamped
+	r.Bursting = c.bursting
 	r.Copy(slices.Values(sessions))
 	for now := time.Duration(0); now < 2*time.Minute; now += period {
 		r.SetTime(now, true, true)
@@ -96,6 +98,9 @@ func TestPatienceEndsWithThePermitUnlessASessionShowsLife(t *testing.T) {
 		"or while most touches wait":                           {strainedCell{swamped: true, late: 7, withdrawnAt: lateWithdrawal}, permitEnds},
 		"with no withdrawal a sound cell waits for the permit": {strainedCell{late: 7}, permitEnds},
 		"and a starved one no longer":                          {strainedCell{starved: true, late: 4}, permitEnds},
+		"one in a burst waits 3 s more, if several are late":   {strainedCell{bursting: true, late: 4}, lastTouch + permitTime + touchEvery},
+		"but not for one alone":                                {strainedCell{bursting: true}, permitEnds},
+		"nor for one that its sponsors miss":                   {strainedCell{bursting: true, late: 4, withdrawnAt: lateWithdrawal}, lateWithdrawal},
 		"a sound cell gives a newcomer 4 s":                    {strainedCell{untouched: true}, settleTime},
 		"a starved one gives it a whole permit":                {strainedCell{starved: true, untouched: true}, permitTime - period},
 		"unless its sponsors miss it":                          {strainedCell{starved: true, untouched: true, withdrawnAt: 2 * time.Second}, settleTime},

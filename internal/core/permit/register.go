@@ -17,6 +17,8 @@ const mostPermits, mostNotices = 8, 16
 type Register struct {
 	// Starved says that the cell is short of processor time, and Swamped that its machine is full as well.
 	Starved, Swamped bool
+	// Bursting says that a failover's records are passing through the cell, and touches may queue behind them.
+	Bursting bool
 	// Dark, if set, reports whether the voters at a session's site, or else in its region, have fallen silent.
 	Dark    func(lease.SessionID) bool
 	entries map[lease.SessionID]*entry
