@@ -70,7 +70,7 @@ Each class's share of time is not exported: Go has no cheap clock for a goroutin
 A stream's ramp held a backlog at the node, and its sessions' credit ignored the ramp. So the node took in each write, and refused it when a quarter of its time was left. The library called a lane overloaded only once its backlog had grown by 8 MB, which takes a slow lane half a minute.
 Credit now follows the ramp. A lane is also overloaded once its backlog has doubled and stood for 7.5 s, and it then refuses at once what is beyond its credit.
 
-These are single runs of 64 nodes on two cores, for 45 s, with other work on the machine's other cores. That fleet falls behind at 5,000 writes a second, of which it saved 3,600.
+These are single runs of 64 nodes on two cores, for 45 s, with other work on the machine's other cores. That fleet falls behind at 5,000 writes a second, of which it saved 3,600 with twice the records.
 
 | Offered 12,000 a second | Saved a second | Evictions |
 |---|---|---|

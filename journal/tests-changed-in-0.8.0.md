@@ -91,3 +91,4 @@ The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing.
 ## The drills' set-up
 
 A controller has requests in flight in proportion to its records. The set-up may also take 0.1 µs longer for each byte of the values, since on narrow links it ran out of time and gave no verdict. No limit of a later step has changed.
+- `TestPatienceEndsWithThePermitUnlessASessionShowsLife` has three more rows, for a cell in a burst.
