@@ -77,6 +77,7 @@ The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing.
 
 - `TestVirtualLatenessStartsLittleWorkAndHidesNoDeath` is stricter: it now also bounds the fleet's messages at 0.8 s of lateness.
 - The permit scripts' command `waits` passes a zero for `ExpectWaits`' new argument. No expected output changed.
+- `TestPatienceEndsWithThePermitUnlessASessionShowsLife` has three more rows, for a cell in a burst.
 
 ## Paced dealing
 
@@ -91,4 +92,3 @@ The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing.
 ## The drills' set-up
 
 A controller has requests in flight in proportion to its records. The set-up may also take 0.1 µs longer for each byte of the values, since on narrow links it ran out of time and gave no verdict. No limit of a later step has changed.
-- `TestPatienceEndsWithThePermitUnlessASessionShowsLife` has three more rows, for a cell in a burst.
