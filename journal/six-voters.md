@@ -85,3 +85,6 @@ With a third of the bandwidth too, six voters did not finish the set-up in its 8
 
 A write crosses six links in place of five, and a burst's value five in place of four, unless a voter is passed over. A calm write needs both voters of the nearest region.
 With 1.6 s added to every round trip, leaders of six gave way more often than those of five, for commits that were only starting slowly. A leader now stays unless the gain also pays for an election at that round trip.
+
+**A cell of six on small nodes saves fewer large writes, and fewer still when it is offered too many.** `density/far-voter-falls-behind` offers 600 writes of 16 KiB a second to nodes of 256 MB. Five voters saved them all, with one follower behind.
+Six saved 291 to 322 in three runs, and refused the rest, so the case gave no verdict. At 400 they saved all, and failed over in 2.0 s. Relaying for both far voters did not help. The cause was not traced, and the case still runs with five.
