@@ -95,17 +95,6 @@ func (r *Replica) awaitsBench() bool {
 		r.now < r.passing.asideUntil && !r.passedOver()
 }
 
-// relieveNewLeader hands over from a leader that a failover starves to a neighbour with time to spare, and reports whether it has.
-func (r *Replica) relieveNewLeader() bool {
-	if !r.Starved || len(r.survivors) == 0 || r.now-r.steering.ledSince > soundFor || r.passing.tiredness < late {
-		return false
-	}
-	return r.handOver(0, func(site string) bool {
-		p := r.peer(site)
-		return r.sameRegion(site, r.Site) && p.Heartbeat.Tiredness == fresh && !p.passedOver
-	})
-}
-
 // passedOver reports whether the leader keeps the log from this replica.
 func (r *Replica) passedOver() bool {
 	leader := r.peer(r.detector.LastLeader())
