@@ -50,6 +50,7 @@ func (r *runner) open() (*store.Store, error) {
 	if err := r.stampFiles(stamp, found, disk.Proven()); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
+	disk.Scrub()
 	r.noteMarkPlace(disk)
 	r.continuous = disk.Proven() || disk.Unused()
 	r.loadAlone()
