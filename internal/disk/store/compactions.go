@@ -63,19 +63,19 @@ func (s *scheduler) takeTurns() {
 		case <-s.ctx.Done():
 			return
 		}
-		if !s.awaitEndOfRest() || !s.awaitDeletions() || !s.db.Schedule(s) {
+		if !s.node.awaitEndOfRest(s.ctx) || !s.awaitDeletions() || !s.db.Schedule(s) {
 			s.Done()
 			return
 		}
 	}
 }
 
-// awaitEndOfRest reports false if the database is closing. A rest may be made longer while it lasts.
-func (s *scheduler) awaitEndOfRest() bool {
-	for s.node.restLeft() > 0 && s.ctx.Err() == nil {
-		sleep.For(s.ctx, s.node.restLeft())
+// awaitEndOfRest reports false if ctx has ended. A rest may be made longer while it lasts.
+func (n *Shared) awaitEndOfRest(ctx context.Context) bool {
+	for n.restLeft() > 0 && ctx.Err() == nil {
+		sleep.For(ctx, n.restLeft())
 	}
-	return s.ctx.Err() == nil
+	return ctx.Err() == nil
 }
 
 // awaitDeletions keeps a third copy of a store off a disk that has space for two: Pebble ends a

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
-
-	"example.com/kestrel/internal/shared/sleep"
 )
 
 // Scrub begins to check the tables that the store has now, and reports damage as any read does. A replica reads
@@ -20,7 +18,8 @@ func (s *Store) Scrub() {
 
 func (s *Store) scrub(tables []string) {
 	for _, path := range tables {
-		for s.Shared.restLeft() > 0 && sleep.For(s.ctx, s.Shared.restLeft()) {
+		if !s.Shared.awaitEndOfRest(s.ctx) {
+			return
 		}
 		select {
 		case s.Shared.turn <- struct{}{}:
