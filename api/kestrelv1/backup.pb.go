@@ -1574,8 +1574,11 @@ func (x *PlanRevertRequest) GetPrefix() string {
 type PlanRevertResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's name.
-	Cluster       string   `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Homes         []string `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
+	Cluster string   `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Homes   []string `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
+	// As in a BackupSummary.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1625,20 @@ func (x *PlanRevertResponse) GetHomes() []string {
 		return x.Homes
 	}
 	return nil
+}
+
+func (x *PlanRevertResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *PlanRevertResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type RevertRequest struct {
@@ -2379,10 +2396,13 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\bunlisted\x18\x02 \x01(\bR\bunlisted\"\x12\n" +
 	"\x10OpenHomeResponse\"+\n" +
 	"\x11PlanRevertRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"D\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\x85\x01\n" +
 	"\x12PlanRevertResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
-	"\x05homes\x18\x02 \x03(\tR\x05homes\"c\n" +
+	"\x05homes\x18\x02 \x03(\tR\x05homes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"c\n" +
 	"\rRevertRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12*\n" +

@@ -17,10 +17,11 @@ import (
 func init() { commands = append(commands, revertCommand) }
 
 type revertOptions struct {
-	from   string
-	to     timeFlag
-	dryRun bool
-	rate   int
+	otherCluster bool
+	from         string
+	to           timeFlag
+	dryRun       bool
+	rate         int
 }
 
 // timeFlag is a moment in RFC 3339.
@@ -60,6 +61,7 @@ Run it again to go on.`,
 	flags.StringVar(&options.from, "from", "", "the backup's `file` (required)")
 	flags.Var(&options.to, "to", "the moment, such as 2027-01-10T04:40:00Z; leave it out for a backup that was not followed")
 	flags.BoolVar(&options.dryRun, "dry-run", false, "only list what would change")
+	flags.BoolVar(&options.otherCluster, "other-cluster", false, "accept a backup of another cluster with this name, such as the one that this was restored from")
 	flags.IntVar(&options.rate, "rate", revert.DefaultRate, "change at most so many `records` in a second")
 	requireFlags(command, "from")
 	return command
@@ -101,7 +103,9 @@ func (c *connection) revert(ctx context.Context, prefix string, options *revertO
 	}
 	defer past.Close()
 	c.command.PrintErrln("comparing the records with those of", past.Summary.TakenAt)
-	plan, err := revert.NewPlan(ctx, revert.Request{Client: c.Client, Prefix: prefix, Past: past, History: history, Timeout: c.timeout})
+	plan, err := revert.NewPlan(ctx, revert.Request{
+		Client: c.Client, Prefix: prefix, Past: past, History: history, OtherCluster: options.otherCluster, Timeout: c.timeout,
+	})
 	if err != nil {
 		return err
 	}

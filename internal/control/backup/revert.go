@@ -34,7 +34,9 @@ func (k *Keeper) PlanRevert(ctx context.Context, request *kestrelv1.PlanRevertRe
 		_, opened := limits.Opens(request.Prefix, name)
 		return !opened
 	})
-	return &kestrelv1.PlanRevertResponse{Cluster: k.Topology().Cluster, Homes: slices.Sorted(maps.Keys(homes))}, nil
+	return &kestrelv1.PlanRevertResponse{
+		Cluster: k.Topology().Cluster, ClusterId: k.ClusterID, Incarnation: atlas.Root().GetIncarnation(), Homes: slices.Sorted(maps.Keys(homes)),
+	}, nil
 }
 
 func (k *Keeper) checkRevert(prefix string) error {

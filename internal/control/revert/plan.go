@@ -31,6 +31,8 @@ type Request struct {
 	// Past has the records as they were, and History what has happened since.
 	Past    *backupfile.File
 	History *History
+	// OtherCluster allows a backup of another cluster with the same name.
+	OtherCluster bool
 	// Timeout bounds each call, and how long an owner may take to release a record.
 	Timeout time.Duration
 }
@@ -76,6 +78,20 @@ const (
 	Missing Reason = "missing"
 )
 
+// checkOrigin refuses the backup of another cluster, since a revert deletes whatever its backup lacks. Names need not differ.
+func (r Request) checkOrigin(cluster *kestrelv1.PlanRevertResponse) error {
+	past := r.Past.Summary
+	refounded := past.Incarnation != 0 && past.Incarnation != cluster.Incarnation
+	switch {
+	case past.Cluster != cluster.Cluster:
+		return fmt.Errorf("%w: the backup is of the cluster %q, and this is %q", client.ErrInvalid, past.Cluster, cluster.Cluster)
+	case !r.OtherCluster && (past.ClusterId != cluster.ClusterId || refounded):
+		return fmt.Errorf("%w: the backup is of another cluster that is called %q too. If this one was restored from that, add --other-cluster",
+			client.ErrInvalid, past.Cluster)
+	}
+	return nil
+}
+
 // NewPlan compares the backup with the cluster, and changes nothing. The plan must be closed.
 func NewPlan(ctx context.Context, request Request) (_ *Plan, err error) {
 	bounded, cancel := context.WithTimeout(ctx, request.Timeout)
@@ -84,8 +100,8 @@ func NewPlan(ctx context.Context, request Request) (_ *Plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if name := request.Past.Summary.Cluster; name != cluster.Cluster {
-		return nil, fmt.Errorf("%w: the backup is of the cluster %q, and this is %q", client.ErrInvalid, name, cluster.Cluster)
+	if err := request.checkOrigin(cluster); err != nil {
+		return nil, err
 	}
 	p := &Plan{Request: request}
 	if p.values, err = newSpool(); err != nil {
