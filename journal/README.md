@@ -106,6 +106,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Ten times the controllers and records](grown-fleet.md): what grows with them.
 - [The slowest survivor sets the pace](the-slowest-survivor.md): why the grown fleet failed over slowly.
 - [The slice, after the cure](slices-after-the-cure.md): where the time goes on 67 machines.
+- [The new layout on real machines](new-layout-on-real-machines.md): the grown fleet takes 22 s, and what stands in the way.
 
 ## Voters and homes
 

@@ -35,7 +35,7 @@ Spin shows it as broken variant 20. Our first model missed it: its leaders appen
 A spare voter helps only if nothing waits for it. Three rules see to that, in `replica/passing.go`:
 
 1. Heartbeats say how tired a voter is. Within a region the fresher stands first. One whose work is late leaves the heirs to its neighbour, reads no values ahead, and applies nothing until the bench is done.
-2. A new leader that starves hands over to a fresh neighbour at once. It used to wait for 5 s.
+2. A new leader that starved handed over to a fresh neighbour at once. **That [lost on real machines](new-layout-on-real-machines.md#the-slice), and is gone.** The figures below have it.
 3. The leader passes over a follower that lacks an entry 0.4 s after its commit, or is the only tired one. Heirs send it no copies, and its log waits until the burst is over.
    If first writes queue for as long, bytes are the limit, and it passes over whichever is furthest behind.
 

@@ -91,3 +91,4 @@ So what stands in the way, in this order, is:
 Why are healthy owners evicted there, and what are the calm's packets? One machine has shown neither. After that, as the layout, the dealing and the order of work change: what does each gain on real machines?
 
 Once the slice passes with default settings: does the grown fleet, or has it loops that the slice lacks? Only its full size has shown those.
+[The new layout on real machines](new-layout-on-real-machines.md) has the answers.
