@@ -49,9 +49,10 @@ It did not read the transport, canvassers, lists across homes or virtual time, a
 
 - Python's `test_reserve` expected a session with a pool to be refused. It now expects that reservation to be made, and to stay booked after its session has closed. Java's `scanAndReserve` makes its last reservation in a pool, and checks the same.
 - `everyMethodIsGuarded` lists the new `Peers` among the calls that a controller may make. `TestOnlyOperatorsRebalanceAndControllersSeeOnlyTheirOwnPeers` checks what that shows.
+
 ## Changed for six voters
 
-These changes are model-made, and want a second reader. [Six voters](six-voters.md) has the reasons.
+These changes are model-made, and [a second review](#the-second-review) has read them. [Six voters](six-voters.md) has the reasons.
 
 | Test | Change | Why |
 |---|---|---|
@@ -84,11 +85,75 @@ The rehearsals of `drill fleet` have `--rest-limit 0`, and so keep their timing.
 - `checkIndexes`, which follows each command in the tests of `core/lease`, also checks each session's unwritten and wanted records. It is only stricter.
 - A simulated controller ignores grants of keys that the model does not follow. Those crashed the model, so no test had any. Two new ones need a burst of them.
 - `deal_test.go` follows the renaming of `largeBurst`.
+
 ## Placing by capacity
 
 - The case `density/slow-machine-keeps-voters` is new in this release. It first demanded that no voter change in the 30 s after status first said `placed`, and failed once with six voters: a needed voter then left a machine that it shared with another.
   The planner does not promise that. The case now demands 30 s without a change within 150 s, and also that no voter returns to a site. That allows a late move, which the first form did not.
 - The stewards' model fleet can now give its passes surveys. The tests that do not ask for them are unchanged.
+
 ## The drills' set-up
 
 A controller has requests in flight in proportion to its records. The set-up may also take 0.1 µs longer for each byte of the values, since on narrow links it ran out of time and gave no verdict. No limit of a later step has changed.
+
+## The second review
+
+This too is model-made, by a model that wrote none of the changes. It read every change to an existing test, case, drill, checker, load and test network from 688cab47 to 579ed7b9.
+Verdicts come from reading, unless a run is named. All runs were on one core of a busy machine.
+
+### Weaker
+
+| Check | What is no longer shown |
+|---|---|
+| The cases | That they hold with the default. Each is as strict as before for five voters. But of about 900 only the four in `stalls` are listed for six, and only a few others name six or found their own cluster |
+| The audit | The same, though it has not changed: its seeds draw `2-2-1` or `1-2-2`, and no run in CI names six |
+| `density/far-voter-falls-behind` | It was listed for six voters, gave no verdict there, and was taken off the list. That is a known issue, but CI does not expect it to show |
+| `density/slow-machine-keeps-voters` | That `placed` means no further move, and that the machine is left within 90 s: it now has 120. It was loosened for six voters, and **now runs with five** |
+| `parents-stopped`, the feed's test and the three that use `startFive` | Stopped parents, feeds through changes of voters, and those drains and retirements, with six. None has a twin with six |
+| `TestSlowMachinesShedTheVotersThatALossNeedsAndTheFleetComesToRest` | That slow machines lose every needed voter. That became "all but one", and then "the slowest voter's time halves". In one run, 1 and 2 of 11 stayed, and the time fell to a fifth. The share of leaders that may stay went from a quarter to a third, and rest is now asked only once the readings are steady. Neither was needed in that run |
+| `TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns` | Any bound on the copies of the first 20 s. That is the new design |
+| Large drills, and `drill fleet` | A failover while the fleet still splits or moves voters. They wait for rest, and pass without it. Failed writes and evictions in the wait still count, and doubts are printed apart. **Their gaps cannot be set beside earlier ones unless `--rest-limit` is 0** |
+
+The review ran 18 of the cases in `failover` with six voters, two at a time. It chose those that aim at voters and leaders, and 14 passed.
+
+| The other four | At first | Run again |
+|---|---|---|
+| `slow-election-evicts-writers` | **All eight healthy owners lost their leases or wrote no more.** The output was not kept | Passed 7 of 7, and once with five voters |
+| `slow-leader-evicts-owners`, `lossy-leader-stops-cell` | A write took 2.8 s, and just over 2, where 2 are allowed | Passed alone, with the same figures as five voters |
+| `returned-voter-restarts-ttl` | No verdict | Passed alone |
+
+The shared core may explain all four. That was not shown for the first.
+
+### The streams of virtual time
+
+This makes the test network kinder, and was done after a test had failed. These are runs of `TestVirtualLatenessStartsLittleWorkAndHidesNoDeath/1.6s`:
+
+| Streams | Voters | Passed | Others' longest stall |
+|---|---|---|---|
+| As they were | Five | 5 of 5 | Up to 6.4 s |
+| As they were | Six | 2 of 4 | 18 and 23 s in the others, with 157 and 214 failed writes |
+| As they are | Six | 9 of 9 | Up to 2.5 s |
+
+The change is accepted. It restores a window only when a segment's first copy is acknowledged, so a true loss slows a stream as before, and Linux does undo such a slowdown.
+But the runs also show that **six voters bear small windows on late links worse than five.** No test has that lateness with true loss, where a window can stay small.
+
+### As strict, or rightly replaced
+
+- `move-home --at-once` keeps each case's long freeze, which is what it tests. But the default move now meets faults mainly in three virtual runs and the audit, and no case has a recovery or a retirement while a home is staged.
+- `memory-cap` restarts two voters, as before. Three of six would have taken its majority, which it never did.
+- The set-up's longer limit times no promise, and its requests in flight add up as before.
+- The simulator demands three holders only between the end of a change that benches and the end of the one that undoes it. Joint changes only add or remove voters, so its count cannot drift.
+- A grant of a key that the simulator's model does not follow would have crashed its check, so no earlier test had one.
+- The tests that expect six voters, four cells or no spread follow the new defaults. Those of pools follow the new rule, and assert more.
+
+### Missing from the lists above
+
+| Change | Verdict |
+|---|---|
+| The commit that took `far-voter-falls-behind` off `default-voters.txt` also took off `slow-machine-keeps-voters`, `region-loss-stops-creates` and `repair-kills-small-nodes`, with no reason | Weaker |
+| The loosening of `steward/relief_test.go`, which is new in this release | See above |
+| Three more of its tests were shortened, from 10, 20 and 60 minutes to 3, 10 and 30 | Weaker, but they passed at their first lengths |
+| The wait for rest in large drills on one machine | See above |
+| The drills' `outvoted` takes a majority from the cell's size. Their `moveHome` repeats while values are staged, and `--repair` waits for all voters | Right |
+| The stewards' model benches a silent sixth voter. The gateway's tests no longer fill in default settings, and so get six voters | Right |
+| `TestAcquiresThatAreAllCancelledLeaveNoTrace` has heirs that write | Stricter, but none writes a record that was in no pool, which is a known issue |
