@@ -44,6 +44,7 @@ SMALL := -fleet 2,2,2 -pace 100ms
 EVERYONE := -whole -holds -python $(CURDIR)/python
 MEMBERS = -whole -python $(CURDIR)/python -java $(CURDIR)/bin/java:$(GSON)
 AUDIT_mixed := -seed 1 -rounds 6 -fleet 3,3,3 -pace 100ms
+AUDIT_six := -seed 60 -rounds 6 -fleet 3,3,3 -pace 100ms -spread 2-2-2 -whole -overlap 2
 AUDIT_whole := -seed 21 -rounds 8 $(SMALL) $(EVERYONE) -guests
 AUDIT_protocols := -seed 30 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -overlap 1 -faults tcp-cut,udp-cut,large-packets
 AUDIT_slow-links := -seed 32 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -overlap 1 -faults long-delay,heavy-loss,one-way-region
@@ -65,7 +66,7 @@ AUDIT_languages = -seed 40 -rounds 3 $(SMALL) $(MEMBERS) -lasting -overlap 1 -fa
 AUDIT_sidecars = -seed 41 -rounds 8 $(SMALL) $(MEMBERS) -overlap 3 -faults controller,pause,kill,dark-region,move-home -beside member,sidecar
 AUDIT_evacuation := -seed 50 -rounds 5 $(SMALL) -whole -overlap 2 -faults kill,pause,reboot,controller,dark-region,move-home -beside drain-region,retire-pool
 AUDIT_rollout = -seed 51 -rounds 8 $(SMALL) -whole -large 20 -overlap 2 -next $(CURDIR)/bin/kestrel-next -faults kill,pause,empty-disk,old-disk,controller,isolate-site,move-home -beside roll
-SHORT := evacuation rollout languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.7.0 0.6.0 0.5.0 0.4.0 0.3.0 greedy patience tenants feeds
+SHORT := six evacuation rollout languages sidecars identity mixed links outsiders whole protocols slow-links starved moves 0.7.0 0.6.0 0.5.0 0.4.0 0.3.0 greedy patience tenants feeds
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home

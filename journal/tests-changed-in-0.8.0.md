@@ -157,3 +157,6 @@ But the runs also show that **six voters bear small windows on late links worse 
 | The drills' `outvoted` takes a majority from the cell's size. Their `moveHome` repeats while values are staged, and `--repair` waits for all voters | Right |
 | The stewards' model benches a silent sixth voter. The gateway's tests no longer fill in default settings, and so get six voters | Right |
 | `TestAcquiresThatAreAllCancelledLeaveNoTrace` has heirs that write | Stricter, but none writes a record that was in no pool, which is a known issue |
+
+After that review, the three cases of `density` went back on `default-voters.txt`, and passed with six. The share of leaders is a quarter again, and CI has the audit `six`.
+`failover/slow-election-evicts-writers` passed six runs of six with six voters on two cores each. Its one failure on a shared core is unexplained. The three shortened tests stay short, since their package already takes three minutes under the race detector.
