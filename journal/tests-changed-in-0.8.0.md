@@ -160,3 +160,8 @@ But the runs also show that **six voters bear small windows on late links worse 
 
 After that review, the three cases of `density` went back on `default-voters.txt`, and passed with six. The share of leaders is a quarter again, and CI has the audit `six`.
 `failover/slow-election-evicts-writers` passed six runs of six with six voters on two cores each. Its one failure on a shared core is unexplained. The three shortened tests stay short, since their package already takes three minutes under the race detector.
+
+## The drill `full-disks`
+
+It failed in one run of ten, because the first leader never logged "no space left". The disks were filled only once, and that node wrote on for all 10 s with nothing free, most likely in the room that its own checkpoints freed.
+The drill now fills the disks again every half second. Its length and its checks are the same, and it then passed 20 runs of 20.

@@ -54,8 +54,11 @@ var failingDiskScenarios = []Scenario{
 		Demand:  someFailover,
 		Play: func(d *Drill) {
 			fault := d.begin(check.Fault{Name: "the disks of r0 are full"})
-			d.eachDisk(disk.Fill)
-			d.supervise(longPause)
+			// What fills a disk also takes the room that its node frees, on which a node could otherwise live.
+			for end := time.Now().Add(longPause); time.Now().Before(end) && d.ctx.Err() == nil; {
+				d.eachDisk(disk.Fill)
+				d.supervise(restartPause)
+			}
 			d.eachDisk(disk.Free)
 			d.supervise(shortFault)
 			d.expectInLogs(d.firstLeader(), "no space left")
