@@ -165,3 +165,4 @@ After that review, the three cases of `density` went back on `default-voters.txt
 
 It failed in one run of ten, because the first leader never logged "no space left". The disks were filled only once, and that node wrote on for all 10 s with nothing free, most likely in the room that its own checkpoints freed.
 The drill now fills the disks again every half second. Its length and its checks are the same, and it then passed 20 runs of 20.
+A model-made review found it at least as strict, and the cause fitting but unproved: the log also reuses its files, so the failure could recur. On its advice, a filling that leaves room is tried once more.

@@ -87,6 +87,14 @@ func (d *Disk) ballast() string { return filepath.Join(d.dir, "ballast") }
 
 // Fill takes all the free space.
 func (d *Disk) Fill() error {
+	if d.fill() == nil {
+		return nil
+	}
+	// The disk's user may have freed room between the filling and its check.
+	return d.fill()
+}
+
+func (d *Disk) fill() error {
 	// Asked for too much, fallocate fails but keeps what it got.
 	out, _ := exec.Command("fallocate", "--length", "1T", d.ballast()).CombinedOutput()
 	var usage syscall.Statfs_t
