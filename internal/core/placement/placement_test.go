@@ -150,8 +150,8 @@ func TestSpreadOnTheReferenceMap(t *testing.T) {
 		{2, "2-2-1", "", "[r0 r0 r0 r1 r1]"},
 		{1, "2-2-1", "", "[r0 r0 r0 r0 r0]"},
 		{5, "2-2-2", "", "[r0 r0 r1 r1 r2 r2]"},
-		{5, "2-2-2", "r0", "[r1 r1 r2 r2 r3 r3]"},
-		{3, "2-2-2", "r0", "[r1 r1 r2 r2 r0 r0]"},
+		{5, "2-2-2", "r0", "[r1 r1 r2 r3 r3 r2]"},
+		{3, "2-2-2", "r0", "[r1 r1 r2 r0 r0 r2]"},
 		{2, "2-2-2", "", "[r0 r0 r0 r1 r1]"},
 	} {
 		fleet := topologytest.Reference(test.regions, 10)
