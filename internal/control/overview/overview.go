@@ -81,7 +81,8 @@ func (o *Observer) look(sites []string) *survey {
 	s := &survey{site: o.Site, atlas: o.Maps.Atlas(), fleet: o.Topology(), paths: map[string]probe.Paths{}}
 	started, glance := time.Now(), o.Prober.Glance(s.site, s.fleet, s.atlas)
 	var first sync.WaitGroup
-	first.Go(func() { s.groups = o.inspect(glance, s.atlas, sites, firstLook) })
+	regions := &regionSurveys{prober: o.Prober}
+	first.Go(func() { s.groups = o.inspect(glance, regions, s.atlas, sites, firstLook) })
 	first.Go(func() { s.obstacles = o.Obstacles(context.Background()) })
 	for i, paths := range glance.TryPaths(context.Background(), sites) {
 		s.paths[sites[i]] = paths
@@ -100,9 +101,10 @@ func (o *Observer) look(sites []string) *survey {
 			break
 		}
 		s.atlas, again = atlas, false
-		s.groups = o.inspect(glance, s.atlas, sites, secondLook)
+		s.groups = o.inspect(glance, regions, s.atlas, sites, secondLook)
 	}
 	o.askHoldings(s.groups)
+	regions.addTo(s.groups)
 	s.atlas = o.Maps.Atlas()
 	return s
 }
@@ -152,7 +154,7 @@ func readHoldings(stats *wire.Stats, ask func(from string) *wire.Stats) {
 	}
 }
 
-func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, sampled []string, timeout time.Duration) []surveyed {
+func (o *Observer) inspect(glance *probe.Glance, regions *regionSurveys, atlas directory.Atlas, sampled []string, timeout time.Duration) []surveyed {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	placed := atlas.Groups()
@@ -167,11 +169,9 @@ func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, sampled 
 			if p.ID.IsCell() && g.Status.GetLeading() {
 				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes, Quotas: true})
 			} else if g.Status.GetLeading() {
-				var fetch sync.WaitGroup
-				fetch.Go(func() { g.survey = o.Prober.AskSurvey(ctx, g.Status.Leader, p.ID).GetSurvey() })
+				regions.fetch(p.ID, g.Status.Leader)
 				_, err := o.Maps.Read(ctx, p.ID)
 				g.unread = err != nil
-				fetch.Wait()
 			}
 			groups[i] = g
 		})

@@ -43,8 +43,17 @@ func (p *Prober) AskSurvey(ctx context.Context, site string, id group.ID) *wire.
 	return p.ask(ctx, site, &wire.Probe{Group: uint64(id), Survey: true})
 }
 
-// FetchSurvey asks the leader of a region quorum for its survey. It returns nil if there is none to be had.
-func (p *Prober) FetchSurvey(ctx context.Context, quorum *wire.Quorum) *wire.Survey {
+// FetchSurvey asks the leader of a region quorum for its survey. If there is none to be had, it returns
+// an empty one as long as a site of that region answers, and otherwise nil.
+func (p *Prober) FetchSurvey(ctx context.Context, quorum *wire.Quorum, inRegion func(site string) bool) *wire.Survey {
 	sighting := p.inspect(ctx, quorum, p.AskSurvey)
-	return sighting.Echoes[sighting.Status.GetLeader()].GetSurvey()
+	if survey := sighting.Echoes[sighting.Status.GetLeader()].GetSurvey(); survey != nil {
+		return survey
+	}
+	for site := range sighting.Echoes {
+		if inRegion(site) {
+			return &wire.Survey{}
+		}
+	}
+	return nil
 }

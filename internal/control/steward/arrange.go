@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/process/threads"
@@ -36,12 +37,13 @@ type arranging struct {
 	dueCells, dueHomes int
 }
 
-// balance starts the balancer's moves, unless there has just been a failover or voters are changing.
-// A missing voter or a failed move ends them, and the loads are then measured afresh.
-func (p *parent) balance(ctx context.Context, v *view, well, calm bool) {
+// balance starts the balancer's moves, but for those of cells that are late, lack a voter or are changing theirs. Among many
+// cells some always are. If many are unwell, or a move fails, all moves end and the loads are measured afresh. If many have
+// just failed over, none begins.
+func (p *parent) balance(ctx context.Context, v *view, unwell map[group.ID]bool, failedOver int) {
 	moving := p.movesLeft.Load() > 0
 	p.foreseen, p.dueCells, p.dueHomes = false, 0, 0
-	if p.halted.Load() || !well {
+	if p.halted.Load() || v.many(len(unwell)) {
 		p.balancer.reset()
 		p.halted.Store(moving)
 		return
@@ -52,11 +54,14 @@ func (p *parent) balance(ctx context.Context, v *view, well, calm bool) {
 	}
 	p.balancer.stages = v.atlas.Format() >= replica.Format080
 	p.balancer.observe(v.now, stats)
-	if moving || !calm {
+	if moving || v.many(failedOver) {
 		return
 	}
 	var moves []plannedMove
-	if p.wantedCells, moves = p.balancer.decide(v); len(moves) > 0 && v.healthy() && !slices.ContainsFunc(v.own.Quorums, (*wire.Quorum).GetCreating) {
+	p.wantedCells, moves = p.balancer.decide(v)
+	waits := func(id group.ID) bool { return unwell[id] || !v.hasVoters(directory.Quorum(v.own, id)) }
+	moves = slices.DeleteFunc(moves, func(move plannedMove) bool { return waits(move.from) || waits(move.to) })
+	if len(moves) > 0 && !slices.ContainsFunc(v.own.Quorums, (*wire.Quorum).GetCreating) {
 		p.movesLeft.Store(int32(len(moves)))
 		p.background.Go(func() { p.makeMoves(ctx, moves) })
 	} else if p.foreseen = p.balancer.periods > 0; p.foreseen {

@@ -50,6 +50,8 @@ type homeLoad struct {
 	*wire.HomeState
 	cell      group.ID
 	restUntil time.Time
+	// seenAt is when its cell last answered.
+	seenAt time.Time
 	// rates has its events a second in the last periods, newest first.
 	rates []float64
 }
@@ -82,7 +84,8 @@ type plannedMove struct {
 // reset forgets the loads, since what a region does while it is unwell says little about them.
 func (b *balancer) reset() { b.periods, b.observedAt = 0, time.Time{} }
 
-// observe ends a period with the statistics of all the region's cells.
+// observe ends a period with the statistics of all the region's cells. A cell that is late has those of the last
+// period again, and its homes keep their rates.
 func (b *balancer) observe(now time.Time, stats map[group.ID]*wire.Stats) {
 	homes := map[string]*homeLoad{}
 	for cell, cellStats := range stats {
@@ -90,7 +93,7 @@ func (b *balancer) observe(now time.Time, stats map[group.ID]*wire.Stats) {
 			present := state.Phase == wire.HomeState_SERVING || state.Phase == wire.HomeState_FROZEN
 			// The cells are read at different moments, so a home that moves may show in two.
 			if other := homes[state.Name]; present && (other == nil || other.Epoch < state.Epoch) {
-				homes[state.Name] = &homeLoad{HomeState: state, cell: cell}
+				homes[state.Name] = &homeLoad{HomeState: state, cell: cell, seenAt: now}
 			}
 		}
 	}
@@ -102,7 +105,10 @@ func (b *balancer) observe(now time.Time, stats map[group.ID]*wire.Stats) {
 			home.restUntil = now.Add(restAfterMove)
 		}
 		if before != nil && !b.observedAt.IsZero() && home.Revision >= before.Revision {
-			rate := float64(home.Revision-before.Revision) / now.Sub(b.observedAt).Seconds()
+			rate := float64(home.Revision-before.Revision) / now.Sub(before.seenAt).Seconds()
+			if home.HomeState == before.HomeState {
+				rate, home.seenAt = before.load(), before.seenAt
+			}
 			home.rates = append([]float64{rate}, before.rates[:min(len(before.rates), balancePeriods-1)]...)
 		}
 	}

@@ -266,3 +266,17 @@ func TestChanceDifferencesAmongManyCellsMoveNoHome(t *testing.T) {
 		require.NotEmpty(t, r.run(2*time.Minute, 0.05), "a cell with twice the mean sheds homes")
 	}
 }
+
+func TestACellThatIsLateKeepsItsLoad(t *testing.T) {
+	var (
+		b     balancer
+		stats *wire.Stats
+	)
+	for period, late := range []bool{false, false, true, true, false} {
+		if !late {
+			stats = &wire.Stats{Homes: []*wire.HomeState{{Name: "h", Revision: uint64(period) * 700 * uint64(statsPeriod.Seconds())}}}
+		}
+		b.observe(time.Unix(0, 0).Add(time.Duration(period)*statsPeriod), map[group.ID]*wire.Stats{firstCell: stats})
+	}
+	require.InDeltaSlice(t, times(4, 700), b.homes["h"].rates, 1e-6)
+}

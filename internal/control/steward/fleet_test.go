@@ -32,6 +32,9 @@ type fleet struct {
 	short   map[group.ID]*wire.Shortage
 	// hosts is nil in a fleet whose sites report nothing.
 	hosts *hosts
+	// together says that the stewards plan at the same moment, so each knows the others' maps of the lastRound.
+	together  bool
+	lastRound directory.Atlas
 	// records is how many each cell has.
 	records uint64
 	// commits counts the changes to maps, and mostChanging the most groups of one parent that were
@@ -97,6 +100,9 @@ func (f *fleet) run(duration time.Duration) {
 			}
 			f.follow(placed.ID)
 		}
+		if f.together {
+			f.lastRound = f.atlas
+		}
 		for _, m := range f.atlas {
 			if id := group.ID(m.Group); f.hasMajority(id) && directory.Quorum(f.atlas.Root(), id) != nil {
 				f.pass(id)
@@ -158,7 +164,11 @@ func (f *fleet) pass(id group.ID) {
 			stats[child] = &wire.Stats{Homes: []*wire.HomeState{{Phase: wire.HomeState_INSTALLING, Records: f.records}}}
 		}
 	}
-	v := newView(f.now, f.atlas, own, f.base, leaders)
+	atlas := f.atlas
+	if f.lastRound != nil {
+		atlas, _ = f.lastRound.With(own)
+	}
+	v := newView(f.now, atlas, own, f.base, leaders)
 	f.hosts.inform(f, v, stats)
 	change := r.planChange(v, stats)
 	f.hosts.publish(v)

@@ -161,19 +161,23 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 		}
 	}
 	reads.Wait()
-	well, calm := true, true
+	unwell, failedOver := map[group.ID]bool{}, 0
 	for i, quorum := range v.own.Quorums {
 		id := group.ID(quorum.Group)
 		// A cell that is being founded, or is taking other voters in place of sound ones, leaves the loads as they are.
-		well = well && (quorum.Creating || fresh[i] != nil && len(probe.Able(v.leaders[id])) >= len(quorum.Desired))
-		calm = calm && fresh[i].GetFailovers() == p.stats[id].GetFailovers()
+		if !quorum.Creating && (fresh[i] == nil || len(probe.Able(v.leaders[id])) < len(quorum.Desired)) {
+			unwell[id] = true
+		}
+		if fresh[i] != nil && fresh[i].Failovers != p.stats[id].GetFailovers() {
+			failedOver++
+		}
 		if fresh[i] != nil {
 			p.stats[id] = fresh[i]
 		}
 	}
 	if due {
 		p.statsAt = v.now
-		p.balance(ctx, v, well, calm)
+		p.balance(ctx, v, unwell, failedOver)
 	}
 }
 

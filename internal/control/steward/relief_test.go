@@ -34,6 +34,8 @@ type hosts struct {
 	heat     map[group.ID]float64
 	// siteCores is what a node without replicas uses. A follower adds as much again, and a leader three times that.
 	siteCores float64
+	// copyCores is what a copy takes of the site that gets it, and of the one that sends it.
+	copyCores float64
 	// keysLimit is a site's memory for keys, and cellKeys what a cell needs.
 	keysLimit func(site string) int64
 	cellKeys  int64
@@ -47,7 +49,12 @@ type hosts struct {
 // newHostedFleet has cells of five sites and 34,000 records, on machines that are about half busy.
 func newHostedFleet(t testing.TB, sites ...int) *fleet {
 	base := topologytest.Fleet(sites, func(int, int) time.Duration { return 80 * time.Millisecond })
-	base.Settings.SitesPerCell, base.Settings.VoterSpread = 5, topology.SixVoters
+	base.Settings.VoterSpread = topology.SixVoters
+	return host(t, base)
+}
+
+func host(t testing.TB, base *topology.Topology) *fleet {
+	base.Settings.SitesPerCell = 5
 	f := newFleet(t, base)
 	f.records = 34000
 	f.hosts = &hosts{
@@ -105,6 +112,11 @@ func (h *hosts) costs(f *fleet) map[string]float64 {
 		own[g.desired[0]] += 2 * cost
 		for _, site := range g.voters {
 			own[site] += cost
+		}
+		for _, site := range g.desired {
+			if !slices.Contains(g.voters, site) {
+				own[site], own[g.voters[0]] = own[site]+cost+h.copyCores, own[g.voters[0]]+h.copyCores
+			}
 		}
 	}
 	return own

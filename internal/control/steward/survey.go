@@ -25,10 +25,9 @@ const (
 	// A site that has not answered for reportLasts is left out. A region's sites are believed for
 	// surveyLasts, which bridges a change of its steward.
 	reportLasts, surveyLasts = 15 * time.Second, time.Minute
-	// A failover holds back the moves of healthy groups for so long, if it is of one in largeFailover of a region's cells.
+	// A failover holds back the moves of healthy groups for so long, if it is of many of a region's cells.
 	// So does a region that stops answering, since its cells are about to fail over.
 	failoverLasts = 15 * time.Second
-	largeFailover = 4
 )
 
 // surveys is what a parent has heard of sites and cells. It is safe for concurrent use.
@@ -90,7 +89,8 @@ func (p *parent) fetchSurveys(ctx context.Context) {
 		var all sync.WaitGroup
 		for _, quorum := range surveyedBy(p.id, p.Maps.Atlas(), p.Topology()) {
 			all.Go(func() {
-				survey := p.Prober.FetchSurvey(ctx, quorum)
+				fleet, region := p.Topology(), directory.Region(p.Maps.Atlas().Root(), group.ID(quorum.Group)).GetName()
+				survey := p.Prober.FetchSurvey(ctx, quorum, func(site string) bool { return fleet.RegionOf(site) == region })
 				p.surveyed.takeSurvey(time.Now(), group.ID(quorum.Group), survey)
 			})
 		}
@@ -121,7 +121,7 @@ func (s *surveys) takeMeters(now time.Time, sites []string, echoes []*wire.Echo)
 	maps.DeleteFunc(s.sites, func(_ string, site *gaugedSite) bool { return now.Sub(site.heardAt) > surveyLasts })
 }
 
-// takeSurvey takes nil for a fetch that has failed.
+// takeSurvey takes nil for a region that is silent, and an empty survey for one whose steward is only late.
 func (s *surveys) takeSurvey(now time.Time, region group.ID, survey *wire.Survey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -162,7 +162,7 @@ func (s *surveys) inform(v *view, stats map[group.ID]*wire.Stats) {
 			failingOver++
 		}
 	}
-	if own.FailingOver = failingOver > 0 && failingOver*largeFailover >= len(own.Cells); own.FailingOver {
+	if v.many(failingOver) {
 		s.failedOverAt = v.now
 	}
 	// Others must not miss it between two fetches.

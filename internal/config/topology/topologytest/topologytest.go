@@ -39,3 +39,12 @@ func Reference(regions, sites int) *topology.Topology {
 	}
 	return Fleet(sizes, func(a, b int) time.Duration { return milliseconds[a][b] * time.Millisecond })
 }
+
+// Grown has 3,000 sites in eight regions of different sizes. The first five lie as in Reference. The
+// last three are 80 ms from the first three, and as far as those from all others.
+func Grown() *topology.Topology {
+	five := Reference(5, 1)
+	return Fleet([]int{200, 300, 350, 400, 450, 400, 450, 450}, func(a, b int) time.Duration {
+		return max(five.RoundTrip(five.Regions[a%5].Name, five.Regions[b%5].Name), 80*time.Millisecond)
+	})
+}
