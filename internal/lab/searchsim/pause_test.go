@@ -44,3 +44,30 @@ func TestANewHostIsNotHiddenBehindARunOfBriefPauses(t *testing.T) {
 	}
 	require.Greater(t, judged, 20)
 }
+
+func TestReportsThatAreTwoSecondsLateFlagNothing(t *testing.T) {
+	s := warm(2, 4, 80, 0)
+	c := s.countAll(s.Hosts, 50*time.Millisecond)
+	site := s.Site("r1-s3")
+	for range 10 {
+		s.HoldReports(site, 2*time.Second)
+		s.Run(6300 * time.Millisecond)
+	}
+	require.Zero(t, c.flagged+c.tooFew)
+	require.Greater(t, c.whole, 1200)
+}
+
+func TestNoLengthOfDelayHidesAHost(t *testing.T) {
+	s := warm(2, 4, 80, 0)
+	c := s.countAll(s.Hosts, 50*time.Millisecond)
+	site := s.Site("r1-s3")
+	for delay := 1500 * time.Millisecond; delay < 7*time.Second; delay += 230 * time.Millisecond {
+		s.HoldReports(site, delay)
+		s.Run(delay + 4*time.Second)
+		s.Pause(site, delay)
+		s.Run(delay + 4*time.Second)
+	}
+	require.Zero(t, c.tooFew)
+	require.Positive(t, c.flagged)
+	require.Empty(t, site.kestrel().Partial())
+}

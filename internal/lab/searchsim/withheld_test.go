@@ -17,13 +17,14 @@ import (
 )
 
 var (
-	wholeFleet = flag.Bool("fleet", false, "simulate 3,000 sites on machines that lose time to a hypervisor")
-	usualPause = flag.Duration("pause", 20*time.Millisecond, "the median pause of those machines")
-	usualLag   = flag.Duration("lag", 4*time.Millisecond, "the longest wait for a processor on all machines")
-	fleetHosts = flag.Int("hosts", 15_000, "its hosts")
-	shardSites = flag.Int("shard", 0, "its sites_per_shard")
-	rate       = flag.Float64("queries", 1000, "queries a second in that fleet")
-	measured   = flag.Duration("for", 30*time.Second, "how long to measure it")
+	wholeFleet   = flag.Bool("fleet", false, "simulate 3,000 sites on machines that lose time to a hypervisor")
+	usualPause   = flag.Duration("pause", 20*time.Millisecond, "the median pause of those machines")
+	longestPause = flag.Duration("longest", 1500*time.Millisecond, "the longest pause of those machines")
+	usualLag     = flag.Duration("lag", 4*time.Millisecond, "the longest wait for a processor on all machines")
+	fleetHosts   = flag.Int("hosts", 15_000, "its hosts")
+	shardSites   = flag.Int("shard", 0, "its sites_per_shard")
+	rate         = flag.Float64("queries", 1000, "queries a second in that fleet")
+	measured     = flag.Duration("for", 30*time.Second, "how long to measure it")
 )
 
 const (
@@ -31,13 +32,12 @@ const (
 	// One machine in slowOneIn loses 30 to 60% of its time, and the others 5%.
 	slowOneIn = 50
 	// The lengths of pauses are log-normal. With a median of 20 ms, one in 700 is over 0.4 s.
-	pauseSpread  = 1.0
-	longestPause = 1500 * time.Millisecond
+	pauseSpread = 1.0
 )
 
 // withhold keeps pausing the nodes, hosts and askers of a machine, for a share of the time.
 func (s *Sim) withhold(machine []*Site, share float64, median time.Duration, random *rand.Rand) {
-	pause := min(time.Duration(float64(median)*math.Exp(pauseSpread*random.NormFloat64())), longestPause)
+	pause := min(time.Duration(float64(median)*math.Exp(pauseSpread*random.NormFloat64())), *longestPause)
 	for _, site := range machine {
 		s.Pause(site, pause)
 		s.PauseClient(site, pause)

@@ -69,7 +69,7 @@ func (n *Node) inherit() {
 		if l.kept != inherited[home] {
 			l.kept, l.outdated, l.listed = inherited[home], inherited[home], nil
 			// An answer may still go by a batch that the list's new keeper made before it knew.
-			n.markPartial()
+			n.markPartial(fleetChanged)
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (n *Node) onInheritedList(l *list, answer *hostwire.HostList) {
 	for hash := range before {
 		if l.listed[hash] == nil {
 			// An answer may still go by a batch that another site made before the host came.
-			n.markPartial()
+			n.markPartial(hostMoved)
 		}
 	}
 	n.sight([]*hostwire.HostList{answer})

@@ -302,7 +302,7 @@ func (n *Node) onStruck(h *host, strike *hostwire.Listing) {
 		return
 	}
 	// An answer may still go by a batch that the other site made before the host came.
-	n.markPartial()
+	n.markPartial(hostMoved)
 	s.forget(h, order, clock.Never, n.now)
 	s.inventory.withdraw(own, h.hash)
 }

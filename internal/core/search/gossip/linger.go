@@ -33,5 +33,5 @@ func (n *Node) forgetGroups() {
 	for _, h := range n.site.hosts {
 		h.stays = nil
 	}
-	n.markPartial()
+	n.markPartial(fleetChanged)
 }

@@ -48,7 +48,7 @@ func (s *site) heed(report *Report, since, now clock.Time) {
 			h = &host{hash: hash}
 		} else if now.Sub(report.Born) > handover.LiveLag && (!h.expected() || now.Sub(h.row.Born) > handover.LiveLag) {
 			// The host may have gone to another site. No row here outlasts the batch that that made before it came.
-			s.partialUntil = now.Add(handover.Covered)
+			s.partialUntil, s.marked = now.Add(handover.Covered), hostMoved
 		}
 		s.retire(h, report.Order, report.Born, now)
 		for _, site := range report.OtherSites {

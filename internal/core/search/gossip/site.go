@@ -79,7 +79,9 @@ type site struct {
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
-	// backlogs are those of its recent pauses, oldest first.
+	// marked is the last reason for that, and lastPartial why the last batch was partial.
+	marked, lastPartial Partial
+	// backlogs are those of its recent pauses and late reports.
 	backlogs []backlog
 	// started is when the node did, but for its pauses since.
 	started clock.Time
@@ -106,7 +108,7 @@ func newSite(self string, now clock.Time, random *rand.Rand) site {
 	return site{
 		byID: map[string]*host{}, absent: map[uint64]*host{}, retired: map[uint64]retirement{},
 		inventory: newInventory(self), names: map[table.Entry]clock.Time{},
-		started: now, partialUntil: now.Add(handover.Covered), settledAt: now.Add(SilenceLimit),
+		started: now, partialUntil: now.Add(handover.Covered), marked: justStarted, settledAt: now.Add(SilenceLimit),
 		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
@@ -136,7 +138,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 		}
 	}
 	if len(s.hosts)+newcomers > MaxSiteHosts {
-		n.markPartial()
+		n.markPartial(reportRefused)
 		return ErrSiteFull
 	}
 	dated := epoch == n.epoch && born <= now
@@ -145,11 +147,17 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	if len(reports) > 0 && ahead && now >= s.partialUntil {
 		s.nextBatch = now
 	}
-	if len(reports) > 0 && (ahead || dated && now.Sub(born) > handover.LiveLag) {
-		n.markPartial()
+	switch lag := now.Sub(born); {
+	case len(reports) == 0:
+	case ahead:
+		n.markPartial(clockLeapt)
+	case dated && lag > longestLag:
+		n.markPartial(reportsLate)
+	case dated && lag > handover.LiveLag:
+		n.expectBacklog(born, lag)
 	}
 	// A host whose reports cannot be dated may have been making them for any length of time.
-	since := s.readUpTo(now)
+	since, _ := s.readUpTo(now)
 	if epoch != 0 || now < max(s.partialUntil, s.settledAt) || s.inventory.own.listed == nil {
 		since = clock.Never
 	}
@@ -221,11 +229,8 @@ func (s *site) discount(pause time.Duration) {
 func (n *Node) Refused(now clock.Time) {
 	n.begin(now)
 	defer n.end()
-	n.markPartial()
+	n.markPartial(reportRefused)
 }
-
-// markPartial keeps the site from vouching for having heard every host.
-func (n *Node) markPartial() { n.site.partialUntil = n.now.Add(handover.Covered) }
 
 func (n *Node) store(report Report) {
 	row := report.Row
