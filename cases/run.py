@@ -39,10 +39,14 @@ ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 class Result:
     code: int
     output: str
+    seconds: float = 0
 
     @property
     def figure(self) -> str:
         return self.output.strip().rpartition("\n")[2]
+
+    def headline(self, case: str) -> str:
+        return f"{VERDICTS[self.code]:10} {self.seconds:3.0f} s  {case}: {self.figure[:200]}"
 
 
 def entries(text: str) -> list[str]:
@@ -159,8 +163,8 @@ def run_all(
         limits = ["timeout", "-s", "KILL", str(CASE_SECONDS), "taskset", "-c", lane]
         result = isolate([str(HERE / case), *arguments], limits, capture=True)
         lanes.put(lane)
-        took = time.monotonic() - began
-        print(f"{VERDICTS[result.code]:10} {took:3.0f} s  {case}: {result.figure[:200]}", flush=True)
+        result.seconds = time.monotonic() - began
+        print(result.headline(case), flush=True)
         return result
 
     def run(case: str) -> Result:
@@ -194,13 +198,18 @@ def report(results: dict[str, Result], expected_to_fail: list[str], must_show: d
     known = [case for case, result in results.items() if result.code == FAILED and case in expected_to_fail]
     wrong = [case for case in results if case not in passed + known]
     for case in wrong:
-        print(f"--- {case}\n{results[case].output[-4000:]}")
+        print(f"--- {case}\n{results[case].output[-4000:]}\n{results[case].headline(case)}")
         if results[case].code == PASSED:
             print(
                 f"FAILED to show in {must_show[case]} runs: {case}. If it is fixed, unlist the known issue."
             )
     if lucky := [case for case in passed if case in expected_to_fail]:
         print("Rare issues that did not show this time:", *lucky)
+    # Often only the end of the output is kept. It has the last words of each of several cases.
+    if len(wrong) > 1:
+        for case in wrong:
+            print(*results[case].output.strip().splitlines()[-4:-1], sep="\n")
+            print(results[case].headline(case))
     print(f"cases: {len(passed)} pass, {len(known)} fail as expected, {len(wrong)} do neither", *wrong)
     return not wrong
 

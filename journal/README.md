@@ -196,6 +196,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [What the simulator found](simulator.md): its bugs and blind spots.
 - [Checking millions of operations without a search](history-checker.md): how drills judge a history.
 - [Whole fleets on virtual time](virtual-time.md): pausing, killing and starving real nodes inside one program, and the bugs that the drills' twins catch and miss.
+- [Which twins may stand in for their drills](checking-the-twins.md): an independent check of all 54 on planted bugs, and the twenty drills that left CI.
 - [The test network](test-network.md): namespaces with real delay and loss.
 - [One library for the cases](case-library.md): what the copies differed in, and a run of all cases.
 - [Failing disks and wrong clocks under real processes](real-disks-and-clocks.md): faults that the simulator cannot give.

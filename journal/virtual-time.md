@@ -57,7 +57,7 @@ It cannot show:
 
 ## The twins
 
-A twin has its drill's scenario, options and verdict. There are 52, and each has failed on a bug from `experiments/planted-bugs.patch`.
+A twin has its drill's scenario, options and verdict. There are 52, and each has failed on a bug from `experiments/twincheck/bugs.patch`.
 Each pair was run once. To repeat one, apply the patch and run `KESTREL_BUG=no-expiry go test ./internal/lab/drill -twins.all -run TestTwins/region-dark`.
 Bugs marked * were also planted under `calm`, which passed. So the twin's own fault is what shows them.
 
@@ -112,4 +112,4 @@ Counting by node found [one bug](bugs/lateness-adds-heartbeats-and-hedges.md).
 `starved-nodes`, `late-answers` and `dead-cell` pass on virtual time, but no planted bug made them fail.
 `overload`, `overload-large`, `greedy-readers`, `heavy-load-faults`, `memory-cap`, `full-disks` and `disks-fill` need real processors, memory or disks.
 
-No real drill has left CI. One may only once someone who did not write its twin has checked that.
+A real drill may leave CI only once someone who did not write its twin has checked that. [Twenty since have](checking-the-twins.md).

@@ -32,6 +32,18 @@ var crowded = flag.Bool("drills.crowded", false, "show the known issue that need
 
 var quick = []string{"region-dark", "power-cut"}
 
+var twinned = flag.String("drills.twinned", "", "with -drills.all: `skip` the drills whose twins stand in for them in CI, or run only those")
+
+func chosen(drill string) bool {
+	switch {
+	case !*all:
+		return slices.Contains(quick, drill)
+	case slices.Contains(standIns, drill):
+		return *twinned != "skip"
+	}
+	return *twinned != "only"
+}
+
 // unavailable skips a test that this machine cannot run, unless every drill was asked for.
 func unavailable(t *testing.T, why error) {
 	if *all {
@@ -41,8 +53,13 @@ func unavailable(t *testing.T, why error) {
 }
 
 func TestDrills(t *testing.T) {
+	require.Contains(t, []string{"", "skip", "only"}, *twinned, "-drills.twinned")
+	if *all {
+		// The other tests of whole fleets then share the drills' queue, and do not wait for its end.
+		t.Parallel()
+	}
 	for _, scenario := range Scenarios() {
-		if !*all && !slices.Contains(quick, scenario.Name) {
+		if !chosen(scenario.Name) {
 			continue
 		}
 		t.Run(scenario.Name, func(t *testing.T) {

@@ -53,6 +53,7 @@ func playPlainNode(t *testing.T, farSites int) plainNode {
 
 func TestVirtualPlainNodeCostsNoMoreInAFleetOfTwiceTheCells(t *testing.T) {
 	needsAllTwins(t)
+	t.Parallel()
 	virtualtest.Test(t, func(t *testing.T) {
 		small, large := playPlainNode(t, 4), playPlainNode(t, 36)
 		for _, name := range slices.Sorted(maps.Keys(small)) {

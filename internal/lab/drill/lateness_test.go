@@ -53,6 +53,7 @@ func renewalsSent(c cost) float64 { return c.Sent["renewal"].Messages }
 
 func TestVirtualLatenessStartsLittleWorkAndHidesNoDeath(t *testing.T) {
 	needsAllTwins(t)
+	t.Parallel()
 	for _, late := range []time.Duration{lateBy, 2 * lateBy, 4 * lateBy} {
 		t.Run(fmt.Sprint(late), func(t *testing.T) {
 			t.Parallel()
@@ -78,6 +79,7 @@ func TestVirtualLatenessStartsLittleWorkAndHidesNoDeath(t *testing.T) {
 // This is a known issue: see journal/bugs/lateness-adds-heartbeats-and-hedges.md.
 func TestVirtualLatenessStillMakesSomeNodesSendMore(t *testing.T) {
 	needsAllTwins(t)
+	t.Parallel()
 	virtualtest.Test(t, func(t *testing.T) {
 		_, node := playLateness(t, 2*lateBy).growth(t, "messages", messagesSent)
 		assert.Greater(t, node, mostMessages)

@@ -29,6 +29,7 @@ func playLargeMove(t *testing.T, records int, roundTrip time.Duration, play func
 // The home is as large and as busy as the largest of a fleet of 20 million records.
 func TestVirtualMoveOfALargeHomeCostsNoDoubt(t *testing.T) {
 	needsAllTwins(t)
+	t.Parallel()
 	for name, roundTrip := range map[string]time.Duration{"near": 80 * time.Millisecond, "far": 170 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -51,6 +52,7 @@ func TestVirtualMoveOfALargeHomeCostsNoDoubt(t *testing.T) {
 // The history's check finds a value that is older than one which was acknowledged.
 func TestVirtualMoveOutlivesAFaultWhileItsValuesAreOnTheirWay(t *testing.T) {
 	needsAllTwins(t)
+	t.Parallel()
 	restart := func(cell int) func(*Drill) {
 		return func(d *Drill) {
 			leader := sites{d.number[d.cells[cell].Voters[0]]}

@@ -24,6 +24,7 @@ func (d *Drill) countShared(set sites) (count int) {
 // No machine is full here, so a node can learn of a shared shortage only from its neighbours.
 func TestVirtualNodesTellAQuotaOfAllFromTheirOwn(t *testing.T) {
 	needsAllTwins(t)
+	t.Parallel()
 	virtualtest.Test(t, func(t *testing.T) {
 		const quota, spell = 0.01, 15 * time.Second
 		scenario := Scenario{Name: "quotas", Tune: withEveryRole, Play: func(d *Drill) {

@@ -29,7 +29,17 @@ var (
 	}
 )
 
+// These twins stand in for their drills in CI. Each was checked by someone who did not write it: see journal/checking-the-twins.md.
+var standIns = []string{
+	"region-deaf", "region-mute", "backbone-split", "link-cut", "flapping", "no-majority", "sponsors-die", "slow-sites",
+	"calm", "handoff", "prepared-handoff", "drain", "home-moves", "evacuate", "skewed-load",
+	"search-flapping", "search-surge", "search-placement", "search-members-die", "search-split",
+}
+
 func TestTwins(t *testing.T) {
+	if *allTwins {
+		t.Parallel()
+	}
 	for _, scenario := range Scenarios() {
 		if slices.Contains(quickTwins, scenario.Name) || *allTwins && slices.Contains(otherTwins, scenario.Name) || *tryAll {
 			t.Run(scenario.Name, func(t *testing.T) { testVirtually(t, scenario) })
@@ -43,10 +53,12 @@ func TestEveryTwinIsADrill(t *testing.T) {
 		names = append(names, scenario.Name)
 	}
 	require.Subset(t, names, slices.Concat(quickTwins, otherTwins))
+	require.Subset(t, slices.Concat(quickTwins, otherTwins), standIns)
 }
 
 func TestVirtualFaults(t *testing.T) {
 	needsAllTwins(t)
+	t.Parallel()
 	for _, scenario := range virtualScenarios {
 		t.Run(scenario.Name, func(t *testing.T) { testVirtually(t, scenario) })
 	}
