@@ -6,7 +6,8 @@
 //  1. Permit. Every 3 s a node sends each of a session's cells a touch, which is an empty write. A saved touch
 //     is a permit. It lasts 10 s from the last moment at which the controller renewed with its writes passing, and
 //     the node had an answer from the cell. A TTL of over 9 s makes that up to 11 s. A way that has yet to show that it
-//     carries the session's writes earns only trials of 4 s. On a lossy one, time counts from when the session last worked.
+//     carries the session's writes earns only trials of 4 s. On one that loses packets, if only large ones,
+//     time counts from when the session last worked, through whichever nodes it goes.
 //  2. Support. Every 200 ms a node sends the session's renewals to three sponsors, one in each of the cell's
 //     regions. Each answers under a random number, its support, though the third only as needed.
 //     After a TTL of silence it withdraws that number for

@@ -141,6 +141,8 @@ func (l *link) prune(now time.Duration) {
 // lossy needs no second loss once a touch has overtaken a write. Links that flap look like one outage at first.
 func (l *link) lossy() bool { return l.panel != nil && (l.panel.lossy || l.overtook) }
 
+func (l *link) narrow() bool { return l.panel != nil && l.panel.narrow }
+
 // earned is when a permit must end, by what the controller has said. A guest's writes take another way than its touches.
 func (l *link) earned() time.Duration {
 	s := l.session
@@ -293,6 +295,7 @@ func (l *link) gain(now time.Duration, narrow bool) (held, float64) {
 // If its writes have waited only since 4 s, however slow the touch was, it may ask for up to 14 s.
 //
 // One that has too little left to believe can show no work. A prompt answer will do for that once the way mends.
+// A narrow way passes small packets all along, and jams at the next large one, so there a prompt answer shows nothing.
 func (l *link) answered(now time.Duration, asked *held, said times) {
 	s := l.session
 	isNew := l.answeredAt == Never && l.arrivedAt == Never
@@ -310,10 +313,10 @@ func (l *link) answered(now time.Duration, asked *held, said times) {
 		l.workBy = min(asked.since+trialTime, l.visitEnds())
 	case worked && l.lossy():
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl), now-said.unwritten+permitTime)
-	case !l.lossy() || l.panel.mends(now) && now-asked.since < touchGap:
+	case !l.lossy() || l.mends(now) && now-asked.since < touchGap:
 		l.workBy = max(l.workBy, asked.since+touchGap+lengthFor(s.ttl))
 	case isNew || l.outlives(now, asked, l.workBy):
-		l.workBy = max(l.workBy, now+sparedTime)
+		l.workBy = max(l.workBy, now+l.timeToShowWork())
 	}
 	if max(l.workBy, l.sparedUntil) > max(before, now+trialTime) {
 		l.outage = 0
@@ -322,9 +325,27 @@ func (l *link) answered(now time.Duration, asked *held, said times) {
 	l.anchors.add(anchor{said.index, asked.sentAt, now - asked.sentAt, asked.start})
 }
 
+// mends excuses a client that passes no time on even on a narrow way, since it brings no belief with which to show work.
+func (l *link) mends(now time.Duration) bool {
+	return l.panel.mends(now) && (!l.narrow() || l.session.broughtBy == Never)
+}
+
+// timeToShowWork has room for a whole TTL on a narrow way, which may never mend.
+func (l *link) timeToShowWork() time.Duration {
+	if l.narrow() {
+		return max(sparedTime, l.session.ttl+2*touchGap)
+	}
+	return sparedTime
+}
+
 // outlives reports whether the session is still attached after its time was up, and an outage of the cell is why.
 // After one as short as an election, the cell may just be about to end it.
+//
+// A narrow way often has the leader behind it too, and a starved one takes 10 s to replace. That is the same fault, and the same 15 s.
 func (l *link) outlives(now time.Duration, asked *held, workBy time.Duration) bool {
+	if l.narrow() && l.outage < permitTime {
+		return false
+	}
 	return l.outage >= 2*touchEvery && now > workBy || l.outage >= 2*touchGap && asked.sentAt-2*touchGap > workBy
 }
 

@@ -79,8 +79,11 @@ type panel struct {
 	third *lane
 	// stirred says that its links have yet to see what its supports have answered.
 	stirred bool
-	// A failing panel is named in no permit. A lossy one fails for lost packets, and not for lateness or an outage.
+	// A failing panel is named in no permit. A lossy one loses packets, if only the large ones, and is not just late or down.
 	failing, lossy bool
+	// A narrow one is lossy. Touches may pass it for good, while the connection jams at each large answer.
+	narrow      bool
+	narrowUntil time.Duration
 	// One that has relapsed must go for a permit's time without failing, since each return to it risks a doubt.
 	relapsed bool
 	failedAt time.Duration
@@ -196,7 +199,8 @@ func (p *panel) assess(now, ttl time.Duration) {
 	}
 	p.relapsed = p.relapsed && now-p.failedAt < permitTime
 	p.failing = fails || p.relapsed || p.failing && (share < soundShare || lossyLanes >= 2)
-	p.lossy = silence >= trialTime || lossyLanes > 0
+	p.assessWidth(now)
+	p.lossy = silence >= trialTime || lossyLanes > 0 || p.narrow
 }
 
 // noteAnswers follows the panels' answers. A gap of 1.2 s between two asks for 3.2 s of patience.

@@ -54,13 +54,15 @@ func (h *Holder) Grace(now time.Duration, id uint64) time.Duration {
 }
 
 // TimeLeft is how long a session on a lossy way has to show that it works, or else zero. It may be negative.
+// One that has come from such a way keeps its time until the cell answers, since the node may have yet to notice the loss.
 func (h *Holder) TimeLeft(now time.Duration, id uint64) (left time.Duration) {
 	s := h.session(id)
-	if s == nil || !slices.ContainsFunc(s.panels, func(p *panel) bool { return p.lossy }) {
+	if s == nil || s.broughtBy == Never && !slices.ContainsFunc(s.panels, func(p *panel) bool { return p.lossy }) {
 		return 0
 	}
 	for _, l := range s.links {
-		if l.holds && l.lossy() && l.workBy != longAgo {
+		untried := s.broughtBy != Never && l.arrivedAt != Never && l.answeredAt == Never
+		if l.holds && (l.lossy() || untried) && l.workBy != longAgo {
 			left = min(cmp.Or(left, Never), cmp.Or(l.workBy-now, -1))
 		}
 	}

@@ -58,9 +58,20 @@ func (w *width) take(now time.Duration, answer *wire.SponsorMessage) {
 }
 
 // narrow reports whether large packets fail on two lanes, and so most likely at this site or region.
-func (h *Holder) narrow() bool {
+func (h *Holder) narrow() bool { return twoNarrow(h.lanes...) }
+
+// assessWidth finds whether large packets fail on two of the panel's lanes. The verdict stands for a permit's time, since a
+// lane that changes its sponsor forgets it.
+func (p *panel) assessWidth(now time.Duration) {
+	if twoNarrow(p.backings[0].lane, p.backings[1].lane, p.backings[2].lane) {
+		p.narrowUntil = now + permitTime
+	}
+	p.narrow = now < p.narrowUntil
+}
+
+func twoNarrow(lanes ...*lane) bool {
 	count := 0
-	for _, l := range h.lanes {
+	for _, l := range lanes {
 		// A lane that loses small packets too is only lossy.
 		if l.width.lost >= narrowAfter && !l.lossy {
 			count++
