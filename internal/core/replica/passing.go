@@ -141,7 +141,7 @@ func (r *Replica) mayHold(p *peer) bool {
 // spares reports whether the group has a sound majority without a peer.
 func (r *Replica) spares(p *peer) bool {
 	return len(r.membership.Outgoing) == 0 && r.membership.Majority(func(replica uint64, site string) bool {
-		return site != p.Site && r.sound(replica, site)
+		return site != p.Site && r.surelySound(replica, site)
 	})
 }
 

@@ -109,7 +109,7 @@ func (r *Replica) durable(site string) bool {
 // Indispensable lists the sound voters if the group has lost so many that it needs them all, and otherwise none.
 func (r *Replica) Indispensable() []string {
 	voters := r.membership.VoterSites
-	sound := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return !r.sound(r.membership.Seat(site), site) })
+	sound := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return !r.surelySound(r.membership.Seat(site), site) })
 	if len(sound) == len(voters) || len(sound) > len(voters)/2+1 {
 		return nil
 	}

@@ -59,6 +59,7 @@ func (s *site) strain(now time.Duration) strain.Reading {
 	reading := s.gauge.Read(now)
 	reading.Crowding = max(reading.Crowding, s.crowding)
 	reading.Lateness = max(reading.Lateness, s.lateness)
+	reading.Starved = reading.Starved || s.seemsStarved
 	return reading
 }
 

@@ -38,6 +38,8 @@ type site struct {
 	outwardLoss, inwardLoss float64
 	// lateness is the least that the node finds its timers to have.
 	lateness time.Duration
+	// seemsStarved has it find that it is short of processor time, whatever it gets.
+	seemsStarved bool
 	// pagesBackUp has its connections for requests seem full.
 	pagesBackUp bool
 	// sponsorless loses all that it sends to sponsors, and as one.

@@ -140,3 +140,25 @@ func TestAVoterThatWasPassedOverStepsInForOneThatDies(t *testing.T) {
 		require.Equal(t, wire.Code_OK, op.result.Code)
 	})
 }
+
+// A starved leader is slow to give up on its peers, and so could take those of the lost region for voters to spare.
+func TestAStarvedLeaderPassesOverNoVoterThatItNeeds(t *testing.T) {
+	fleet := threeRegions()
+	fleet.sitesPerRegion, fleet.chunkBytes = 3, 2<<10
+	scriptIn(t, fleet, 1, func(s scene) {
+		five := sixVoters[:5]
+		s.operator.desire(0, five)
+		s.await(30*time.Second, "the spread", func() bool { return s.hasVoters(five...) })
+		owner, _ := s.owner("A3", 0)
+		s.hoard(owner, 50)
+		heir := s.waiter("B3")
+		s.runFor(6 * time.Second)
+		s.network.split(s.region(0), s.sites)
+		s.awaitMoment(3*time.Second, "a new leader", func() bool { return s.byName["B1"].members[0].core.Leading() })
+		s.byName["B1"].seemsStarved, s.byName["C1"].lateness = true, 100*time.Millisecond
+		s.awaitMoment(5*time.Second, "the grant", func() bool { return heir.holding(key) != nil })
+		for range 5 {
+			s.writesOnceWithin(500*time.Millisecond, heir)
+		}
+	})
+}
