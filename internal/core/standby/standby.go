@@ -58,9 +58,9 @@ type Demand struct {
 	// Region leads the cell. The cells of one region lose their owners together.
 	Region string
 	Role   Role
-	// Voters are the cell's sites.
-	Voters  []string
-	Records int
+	// Voters are the cell's sites, and Machines the hosts of their nodes.
+	Voters, Machines []string
+	Records          int
 	// Largest is the most records that one session holds.
 	Largest int
 	// Abroad is how many are held outside Region, and Local how many in the planning region.
@@ -141,7 +141,8 @@ type Plan map[group.ID]int
 type Member struct {
 	Session  uint64
 	Capacity int
-	Site     string
+	// Machine is the host of its site's node, which other sites may share.
+	Site, Machine string
 	// Place is that of the site in its region's list, which has Places.
 	Place, Places int
 	// Prefixes are those of the keys that it may hold, or empty for all.
@@ -227,10 +228,10 @@ func Plans(members []Member, demands []Demand) []Plan {
 	return plans
 }
 
-// unburdened leaves out the members whose sites will be busy when one region's cells fail over,
-// if the others are most of the pool and have ample room.
+// unburdened leaves out the members whose machines will be busy when one region's cells fail over, or else those whose sites will,
+// if the others are enough of the pool and have ample room. A voter's part of a burst costs its machine as much as several heirs' do.
 func unburdened(open []*seat, cells []Demand) []*seat {
-	need, voters := 0, map[string]bool{}
+	need, voters, machines := 0, map[string]bool{}, map[string]bool{}
 	for _, d := range cells {
 		if d.Role == Leads || d.starved > 0 {
 			return open
@@ -239,10 +240,19 @@ func unburdened(open []*seat, cells []Demand) []*seat {
 		for _, site := range d.Voters {
 			voters[site] = true
 		}
+		for _, machine := range d.Machines {
+			machines[machine] = true
+		}
+	}
+	suffice := func(idle []*seat, least int) bool {
+		return len(idle) >= max(fewHeirs, least) && freeRoom(idle) >= usualCells*need
 	}
 	idle := slices.DeleteFunc(slices.Clone(open), func(s *seat) bool { return voters[s.Site] })
-	if len(idle) < max(fewHeirs, len(open)/2) || freeRoom(idle) < usualCells*need {
+	if !suffice(idle, len(open)/2) {
 		return open
+	}
+	if apart := slices.DeleteFunc(slices.Clone(idle), func(s *seat) bool { return machines[s.Machine] }); suffice(apart, len(open)*2/5) {
+		return apart
 	}
 	return idle
 }

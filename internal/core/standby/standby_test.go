@@ -183,6 +183,24 @@ func TestHeirsKeepOffTheSitesThatCarryTheBurst(t *testing.T) {
 	}
 }
 
+func TestHeirsKeepOffTheMachinesThatCarryTheBurst(t *testing.T) {
+	for machines, wantBusyHeirs := range map[int]bool{50: false, 25: true} {
+		members, demands := reference(200, 6500)
+		for i := range members {
+			members[i].Site, members[i].Machine = strconv.Itoa(i), strconv.Itoa(i%machines)
+		}
+		lost := demands[20:40]
+		for i := range lost {
+			lost[i].Voters, lost[i].Machines = []string{members[i].Site}, []string{members[i].Machine}
+		}
+		follow(t, members, demands)
+		for i, m := range members {
+			inherits := slices.ContainsFunc(lost, func(d Demand) bool { return m.Current[d.Cell] > 0 })
+			require.Equal(t, i%machines >= 20 || wantBusyHeirs && i >= 20, inherits, "member %d of %d machines", i, machines)
+		}
+	}
+}
+
 func TestASitesMembersStandByAtTheSameCellsInEveryPool(t *testing.T) {
 	const sites, pools = 100, 5
 	random, links := rand.New(rand.NewPCG(5, 6)), map[[2]uint64]bool{}

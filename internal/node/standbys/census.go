@@ -3,9 +3,11 @@ package standbys
 import (
 	"cmp"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
@@ -27,7 +29,8 @@ type census struct {
 	starved bool
 	// The cell is led in one region, and then in the one that succeeds it.
 	leads, succeeds string
-	voters          []string
+	// The voters are at these sites, on these machines.
+	voters, machines []string
 	// providedAt is when the regions of its other voters last had heirs for all of each pool. It is empty if this is one of them.
 	providedAt map[string]time.Time
 	// provided says that they have now.
@@ -60,7 +63,18 @@ func (c census) settled(pools map[string]bool, region string) bool {
 func (v *Surveyor) place(cell group.ID, c census) census {
 	c.voters, _ = v.config.Caller.Table().Voters(cell)
 	c.leads, c.succeeds = placement.Succession(v.config.Topology(), c.voters)
+	c.machines = nil
+	for _, site := range c.voters {
+		c.machines = append(c.machines, machineOf(v.config.Topology(), site))
+	}
 	return c
+}
+
+// machineOf names the host of a site's node.
+func machineOf(fleet *topology.Topology, name string) string {
+	site, _ := fleet.Site(name)
+	host, _, _ := net.SplitHostPort(site.PeerAddr)
+	return cmp.Or(host, name)
 }
 
 func (v *Surveyor) record(cell group.ID, stats *wire.Stats, response route.Response) {

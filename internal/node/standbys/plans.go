@@ -84,7 +84,7 @@ func (v *Surveyor) teams() map[string]map[string]*team {
 			}
 		}
 		t.members[session] = &standby.Member{
-			Session: session, Capacity: int(e.Capacity), Site: e.site,
+			Session: session, Capacity: int(e.Capacity), Site: e.site, Machine: machineOf(fleet, e.site),
 			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
 			Place: places[e.site], Places: len(places), Prefixes: e.Prefixes, Promises: e.promises, Owed: owed[e.Origin],
 		}
@@ -149,7 +149,7 @@ func othersOffer(pool *wire.Stats_Pool, region string, own int) (heirs, room int
 func (v *Surveyor) demand(cell group.ID, c census, name string, members map[uint64]*standby.Member) standby.Demand {
 	fleet, pool := v.config.Topology(), c.pools[name]
 	d := standby.Demand{
-		Cell: cell, Region: c.leads, Voters: c.voters, Planner: fleet.RegionOf(v.config.Site),
+		Cell: cell, Region: c.leads, Voters: c.voters, Machines: c.machines, Planner: fleet.RegionOf(v.config.Site),
 		Records: int(pool.GetRecords()), Largest: int(pool.GetLargest()), Slow: c.starved,
 		LeftToNearer: c.at.Sub(c.providedAt[name]) < nearerFirst,
 	}
