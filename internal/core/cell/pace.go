@@ -107,6 +107,7 @@ func (c *Cell) keepPace(deal *wire.Deal, expiries []*wire.SessionRound, due int)
 	if p.total == 0 {
 		return due
 	}
+	p.span = paceSpan + 2*max(c.QuorumRoundTrip(), min(c.LastCommitTime(), slowestPacedCommit))
 	uptake := c.state.Uptake()
 	window, excused := p.window(c.now, uptake.Written+uptake.Lying), uptake.Earlier+uptake.Lying
 	deal.Window = uint32(excused + window)

@@ -16,9 +16,11 @@ const (
 	longestRest    = 50 * time.Millisecond
 	// Heirs whose distances from the leader differ by less than this share a tier.
 	tierWidth = 10 * time.Millisecond
-	// The deals of a paced burst are at least paceGap apart. First writes are counted over paceSpan and two round trips.
-	paceGap  = 25 * time.Millisecond
-	paceSpan = 500 * time.Millisecond
+	// The deals of a paced burst are at least paceGap apart. First writes are counted over paceSpan and two commits, the deal's and
+	// their own, of up to slowestPacedCommit each.
+	paceGap            = 25 * time.Millisecond
+	paceSpan           = 500 * time.Millisecond
+	slowestPacedCommit = 1500 * time.Millisecond
 	// The log says how far such a burst has come once in paceLogGap.
 	paceLogGap = 500 * time.Millisecond
 	// All of a paced burst is dealt by paceEnds after its owners fell silent, which leaves 6 s of the promised 15 for the grants' way.

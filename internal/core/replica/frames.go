@@ -64,14 +64,16 @@ func (r *Replica) onFrame(c serving.Caller, frame *wire.Request) {
 	}
 	r.awaitBeat()
 	hungry, bytes, arrivedAt := frame.Hungry, len(frame.Command), r.now
-	firstBytes := min(int(frame.FirstBytes), bytes)
+	hasFirsts, firstBytes := frame.FirstBytes > 0, min(int(frame.FirstBytes), bytes)
 	ahead := r.streams.firsts.Take(firstBytes)
 	p := r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
 		r.streams.Finish(inlet, c.Sequence, hungry, outcome == wire.Reply_OK)
 		if outcome == wire.Reply_OK {
 			r.streams.budget.Observe(bytes, hungry, arrivedAt, r.now, r.steering.quorumRoundTrip)
+			r.streams.firsts.Observe(r.now-arrivedAt, r.now)
 		}
-		if firstBytes > 0 {
+		if hasFirsts {
+			r.streams.FinishFirsts(inlet, r.now)
 			r.streams.firsts.Finish(firstBytes, ahead, r.now-arrivedAt, r.steering.quorumRoundTrip)
 			c.FirstCredit = r.firstCredit(r.streams.FirstSenders(r.now))
 		}
@@ -135,7 +137,8 @@ func compareAskers(a, b asker) int {
 func (r *Replica) tickStreams() {
 	r.streams.Tidy(r.now)
 	r.streams.density.Tick(r.now)
-	if !r.Bursting() {
+	// A slow cell's burst has lulls of seconds.
+	if r.now > r.burst.overAt+survivorsLast {
 		r.streams.firsts.Rest()
 	}
 	r.streams.askers = slices.DeleteFunc(r.streams.askers, func(a asker) bool { return r.now > a.until })

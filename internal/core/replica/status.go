@@ -72,6 +72,9 @@ func (r *Replica) LeaderStarved() bool { return r.detector.LeaderStarved() }
 // SlowCommitTime is how long slow disks may take over a new entry: the write that is under way, and then its own.
 func (r *Replica) SlowCommitTime() time.Duration { return r.detector.SlowCommitTime() }
 
+// LastCommitTime is how long the last of the replica's own proposals took to be applied.
+func (r *Replica) LastCommitTime() time.Duration { return r.slowness.lastCommit }
+
 // Scaled shortens a duration in proportion to the fleet's TTL, if that is below the default.
 func (r *Replica) Scaled(usual time.Duration) time.Duration { return r.detector.Scaled(usual) }
 

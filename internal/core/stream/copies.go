@@ -18,6 +18,25 @@ const PreparedBytes = 384 << 10
 // headerRoom is as long as an entry's header can be. It is only read.
 var headerRoom [64]byte
 
+// noteOffer takes an operation that is being queued. A node stands by with a cell once it has offered room or joined a queue there.
+func (c *Caller) noteOffer(g *groupState, op *Operation) {
+	if g.preparesAt.IsZero() && (op.Body.GetAttach().GetCapacity() > 0 || op.Body.GetAcquire().GetQueue()) {
+		g.preparesAt = c.now.Add(prepareAfter)
+		c.reconsider(g, -1)
+	}
+}
+
+// mayPrepare reports whether the node has stood by since before any failover that is under way. One that comes in the midst
+// of it asks for a record or two, and its handshakes and padding would compete with the burst.
+func (c *Caller) mayPrepare(u *Subscription, reply *wire.Reply) bool {
+	g := u.group
+	if len(reply.Survivors) > 0 && !c.reached(g.preparesAt) {
+		u.reviewAt = g.preparesAt
+		return false
+	}
+	return !g.preparesAt.IsZero() && !slices.Contains(reply.Survivors, reply.Leader)
+}
+
 // learnSurvivors has connections ready for a group's failover, so that none is made during it.
 func (c *Caller) learnSurvivors(g *groupState, sites []string) {
 	switch {

@@ -42,6 +42,7 @@ func TestTheBudgetForFirstWritesFollowsWhatTheCellCommits(t *testing.T) {
 	commit := func(bytes int, took time.Duration) { b.Finish(bytes, b.Take(bytes), took, roundTrip) }
 	commit(1<<10, time.Minute)
 	require.Equal(t, room, b.Within(room), "a stall with little in flight is no queue")
+	b.Observe(time.Second, 0)
 	commit(room, 4*(roundTrip+firstsQueue))
 	require.Equal(t, room/4, b.Within(room))
 	commit(room/4, roundTrip)
@@ -58,10 +59,54 @@ func TestStreamsShareTheBudgetWhileTheySendFirstWrites(t *testing.T) {
 	for id := range uint64(6) {
 		for sequence := range uint64(3) {
 			frame := &wire.Request{Id: id, Sequence: sequence + 1, FirstBytes: uint32(id % 2)}
-			in.Finish(in.Take(frame, 1, 0), frame.Sequence, false, true)
+			inlet := in.Take(frame, 1, 0)
+			if in.Finish(inlet, frame.Sequence, false, true); frame.FirstBytes > 0 {
+				in.FinishFirsts(inlet, 0)
+			}
 		}
 	}
 	require.Equal(t, 3, in.FirstSenders(0))
 	require.Equal(t, 3, in.FirstSenders(firstsPeriod))
 	require.Equal(t, 1, in.FirstSenders(2*firstsPeriod))
+}
+
+func TestStreamsStillShareTheBudgetWhenACommitTakesSeconds(t *testing.T) {
+	var in Intake
+	var inlets []*Inlet
+	for id := range uint64(6) {
+		inlets = append(inlets, in.Take(&wire.Request{Id: id, Sequence: 1, FirstBytes: 1}, 1, 0))
+	}
+	for _, inlet := range inlets {
+		in.FinishFirsts(inlet, 4*firstsPeriod)
+		require.Equal(t, 6, in.FirstSenders(4*firstsPeriod))
+	}
+	require.Equal(t, 1, in.FirstSenders(6*firstsPeriod))
+}
+
+func TestAPageDoesNotUndoTheCreditThatASlowLeaderHasNamed(t *testing.T) {
+	f, now := firsts{}, time.Now()
+	f.learn(&wire.Reply{FirstCredit: 100, Sequence: 1}, now)
+	f.learn(&wire.Reply{FirstCredit: 1 << 20}, now.Add(5*time.Second))
+	require.Equal(t, 100, f.credit)
+}
+
+func TestFirstWritesHoldUpTouchesOnlyForSoLong(t *testing.T) {
+	const room, roundTrip = 32 << 20, 100 * time.Millisecond
+	// Each cell commits so many bytes a second, after a delay that does not depend on them.
+	for _, cell := range []struct {
+		rate           float64
+		delay, longest time.Duration
+	}{{1.5e6, roundTrip, 2500 * time.Millisecond}, {50e6, time.Second, 2 * time.Second}, {50e6, 3 * time.Second, 4 * time.Second}} {
+		var b FirstBudget
+		b.Observe(cell.delay, 0)
+		for round := range 10 {
+			bytes := b.Within(room)
+			took := cell.delay + time.Duration(float64(bytes)/cell.rate*float64(time.Second))
+			b.Finish(bytes, b.Take(bytes), took, roundTrip)
+			if round > 1 {
+				require.Less(t, took, cell.longest, "%+v", cell)
+				require.Greater(t, bytes, min(int(cell.rate), usualFirstBudget-1), "%+v", cell)
+			}
+		}
+	}
 }

@@ -27,7 +27,8 @@ type Inlet struct {
 	// hungry counts the unanswered frames whose sender wanted more.
 	hungry int
 	usedAt time.Duration
-	// firstsIn is the period in which it last sent first writes.
+	// firsts counts those with first writes, and firstsIn is the period in which one last came or was answered.
+	firsts   int
 	firstsIn int64
 }
 
@@ -48,7 +49,7 @@ func (in *Intake) Take(frame *wire.Request, term uint64, now time.Duration) *Inl
 		return nil
 	}
 	if frame.FirstBytes > 0 {
-		in.senders.note(l, now)
+		in.senders.note(l, +1, now)
 	}
 	if l.taken, l.usedAt = frame.Sequence, now; frame.Hungry {
 		if l.hungry++; l.hungry == 1 {

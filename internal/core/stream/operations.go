@@ -134,6 +134,7 @@ func (c *Caller) place(op *Operation) *groupState {
 		}
 	}
 	g := c.group(op.cell)
+	c.noteOffer(g, op)
 	g.queue.push(op)
 	c.gather(g, op)
 	g.stream.expireBy(op.Deadline)

@@ -40,7 +40,7 @@ type class uint8
 const (
 	// control gives leases up, attaches sessions and runs the fleet.
 	control class = iota
-	// first is a lease's first write, with which a failover ends.
+	// first is a lease's first write, with which a failover ends, and whatever must wait for one.
 	first
 	// modest is the work of a session that asks for little, which need not wait behind a greedy one's.
 	modest
@@ -54,9 +54,9 @@ type flow struct {
 	// waiting is its ordinary operations, and spent how much it has sent in this turn.
 	waiting deque.Deque[*Operation]
 	spent   int
-	// queued counts its operations of each class in the queue, and weight those in flight too.
-	queued [ordinary + 1]int
-	weight int
+	// queued counts its operations of each class in the queue, and weight those in flight too. firstWeight is the part of class first.
+	queued              [ordinary + 1]int
+	weight, firstWeight int
 	// asked counts its acquires, up to askedAt, that no first write has followed.
 	asked   int
 	askedAt time.Time
@@ -79,12 +79,13 @@ type party struct {
 
 // queue holds the operations that wait for one cell. Within a class they are in order, except that
 // identities take turns with their ordinary ones, and each identity's sessions within its turns. No
-// operation overtakes an earlier one of its session, bar a first write, which depends on none.
+// operation overtakes an earlier one of its session, except that first writes and the writes of other leases pass each other.
 type queue struct {
 	urgent  [ordinary]deque.Deque[*Operation]
 	parties map[string]*party
 	turns   deque.Deque[*party]
 	weight  int
+	backlogOfFirsts
 	// flowsWaiting counts the flows that have ordinary operations waiting.
 	flowsWaiting int
 	// late holds the identities that have work put off, and between is the ordinary work since the round began.
@@ -109,17 +110,18 @@ func (q *queue) flowOf(body *wire.Operation) *flow {
 	return f
 }
 
-func (f *flow) classOf(op *Operation) class {
+func (q *queue) classOf(op *Operation, f *flow) class {
 	mutations := op.mutations()
 	heavy := len(mutations) > 0 || op.Body.GetAcquire() != nil || op.Body.GetRevert() != nil || op.weight > modestWeight
+	follows := q.followsFirsts(op, f)
 	switch {
-	case op.first:
+	case op.first, follows && op.weight <= modestWeight && f.mayJoinFirsts(op):
 		return first
-	case f.queued[ordinary] > 0:
+	case follows, f.queued[ordinary] > 0:
 		return ordinary
-	case !heavy && f.queued[first]+f.queued[modest] == 0:
+	case !heavy && f.queued[modest] == 0:
 		return control
-	case !heavy, f.weight+op.weight <= modestWeight && f.party.modest < modestPartyWeight:
+	case !heavy, f.weight-f.firstWeight+op.weight <= modestWeight && f.party.modest < modestPartyWeight:
 		return modest
 	}
 	return ordinary
@@ -147,13 +149,9 @@ func (q *queue) push(op *Operation) {
 	if f.weight == 0 && op.flow != f {
 		f.waitingSince = op.submittedAt
 	}
-	op.flow, op.class = f, f.classOf(op)
-	f.queued[op.class]++
-	f.weight += op.weight
-	q.weight += op.weight
-	if op.class == modest {
-		f.party.modest += op.weight
-	}
+	op.flow, op.class = f, q.classOf(op, f)
+	q.count(op, +1)
+	weigh(op, +1)
 	if op.class != ordinary {
 		q.join(op)
 		return
@@ -166,6 +164,27 @@ func (q *queue) push(op *Operation) {
 		q.flowsWaiting++
 	}
 	f.waiting.PushBack(op)
+}
+
+// count adds an operation to those that wait, or with a sign of -1 takes it away.
+func (q *queue) count(op *Operation, sign int) {
+	op.flow.queued[op.class] += sign
+	q.weight += sign * op.weight
+	if op.class == first {
+		q.countFirst(op, sign)
+	}
+}
+
+// weigh is count for those that wait or are in flight.
+func weigh(op *Operation, sign int) {
+	op.flow.weight += sign * op.weight
+	switch op.class {
+	case first:
+		op.flow.firstWeight += sign * op.weight
+	case modest:
+		op.flow.party.modest += sign * op.weight
+	default:
+	}
 }
 
 func (q *queue) nextUrgent() *Operation {
@@ -188,8 +207,7 @@ func (q *queue) peek() *Operation {
 // pop takes out the operation that peek returned. It weighs on its flow until it is released.
 func (q *queue) pop(op *Operation) {
 	f, p := op.flow, op.flow.party
-	f.queued[op.class]--
-	q.weight -= op.weight
+	q.count(op, -1)
 	if op.class != ordinary {
 		q.urgent[op.class].PopFront()
 		return
@@ -210,11 +228,7 @@ func (q *queue) pop(op *Operation) {
 	}
 }
 
-func release(op *Operation) {
-	if op.flow.weight -= op.weight; op.class == modest {
-		op.flow.party.modest -= op.weight
-	}
-}
+func release(op *Operation) { weigh(op, -1) }
 
 // restore puts operations that were sent back in their places.
 func (q *queue) restore(all []*Operation) {
@@ -238,8 +252,7 @@ func (q *queue) drop(ends func(*Operation) bool) {
 		if !ends(op) {
 			return true
 		}
-		op.flow.queued[op.class]--
-		q.weight -= op.weight
+		q.count(op, -1)
 		release(op)
 		return false
 	}

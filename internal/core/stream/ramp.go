@@ -85,7 +85,7 @@ func (c *Caller) tooLate(g *groupState, op *Operation) bool {
 	if op.mutations() == nil {
 		return false
 	}
-	behindRamp := op.class >= modest && s.ramp.limit > 0 && g.queue.weight > s.ramp.limit
+	behindRamp := op.class >= modest && s.ramp.limit > 0 && g.queue.weight-g.queue.firstWeight > s.ramp.limit
 	if limits.Hopeless(op.submittedAt, op.Deadline, c.now) {
 		return behindRamp || g.queue.weight > s.window
 	}

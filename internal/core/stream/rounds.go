@@ -1,5 +1,7 @@
 package stream
 
+import "cmp"
+
 // Urgent work goes before all else, so one identity's flood of it would starve the others. It is
 // therefore sent in rounds. What an identity asks beyond its part of a round is put off, and between
 // rounds the others' ordinary work has a turn.
@@ -7,13 +9,13 @@ package stream
 // roundWeight is an identity's part of a round in each class, and the turn of ordinary work.
 const roundWeight = 256 << 10
 
-// join queues an urgent operation. It is put off behind whatever of its identity would go before it.
+// join queues an urgent operation. It is put off behind its identity's others of that class, and behind its control.
 func (q *queue) join(op *Operation) {
 	p := op.flow.party
 	if q.late.Len() == 0 && q.nextUrgent() == nil {
 		q.round++
 	}
-	if p.putOffUpTo(op.class) || !q.admit(op) {
+	if p.putOffUpTo(control) || p.putOff[op.class].Len() > 0 || !q.admit(op) {
 		if !p.putOffUpTo(modest) {
 			q.late.PushBack(p)
 		}
@@ -53,7 +55,7 @@ func (q *queue) nextRound(last class) {
 			for waiting.Len() > 0 && q.admit(waiting.Front()) {
 				waiting.PopFront()
 			}
-			if waiting.Len() > 0 {
+			if work == control && waiting.Len() > 0 {
 				break
 			}
 		}
@@ -72,7 +74,11 @@ func (q *queue) next(s *stream) *Operation {
 			q.nextRound(modest)
 		}
 	}
-	return q.peek()
+	op := q.peek()
+	if op != nil && op.class == first && s.window > 0 && !s.allows(first) {
+		return cmp.Or(q.pastFirsts(), op)
+	}
+	return op
 }
 
 // passLate gives the turn to an identity that has nothing put off, and reports whether there is one.

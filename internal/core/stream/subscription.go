@@ -226,7 +226,9 @@ func (c *Caller) pushed(u *Subscription, site string, reply *wire.Reply) {
 		u.left = nil
 	case size == 0:
 		u.askedAt, u.settled = time.Time{}, true
-		c.learnSurvivors(u.group, reply.Survivors)
+		if len(u.group.survivors) > 0 || c.mayPrepare(u, reply) {
+			c.learnSurvivors(u.group, reply.Survivors)
+		}
 	default:
 		u.query, u.received, u.unread = bytes.Clone(reply.Next), u.received+size, u.unread+size
 		u.askedAt, u.nudgedAt = time.Time{}, time.Time{}

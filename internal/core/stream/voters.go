@@ -93,6 +93,8 @@ type groupState struct {
 	// called counts the calls since calledAt that found no connection.
 	called   int
 	calledAt time.Time
+	// preparesAt is zero unless the node stands by with the cell.
+	preparesAt time.Time
 	// survivors are the voters that would take this node's first writes after the loss of the leader's region.
 	survivors []string
 	// It has had copiedBytes of those since copiedSince.
