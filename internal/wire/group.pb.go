@@ -878,8 +878,10 @@ type Request struct {
 	// until it has sent `credit` bytes in all. Without a query it ends the subscription.
 	Subscribe bool   `protobuf:"varint,14,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	Credit    uint64 `protobuf:"varint,15,opt,name=credit,proto3" json:"credit,omitempty"`
-	// The frame holds only routine writes, and may wait to share a round of replication with others.
+	// The frame holds only routine writes and touches, and may wait to share a round of replication with others.
 	Patient bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
+	// No sender of a patient frame awaits each answer, so it may wait for up to half a beat.
+	Unhurried bool `protobuf:"varint,19,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Makes a ping as large as the frames that are late.
 	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
 	// With a ping: an operator says that the replica's disk is the one that it last wrote.
@@ -1036,6 +1038,13 @@ func (x *Request) GetCredit() uint64 {
 func (x *Request) GetPatient() bool {
 	if x != nil {
 		return x.Patient
+	}
+	return false
+}
+
+func (x *Request) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
 	}
 	return false
 }
@@ -4262,7 +4271,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xb3\x05\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xd1\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -4280,7 +4289,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x1c\n" +
 	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
-	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
+	"\apatient\x18\x10 \x01(\bR\apatient\x12\x1c\n" +
+	"\tunhurried\x18\x13 \x01(\bR\tunhurried\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
 	"\x05vouch\x18( \x01(\bR\x05vouch\x12 \n" +
 	"\vforce_vouch\x18\xc8\x01 \x01(\bR\n" +

@@ -91,7 +91,7 @@ func (s *scatter) ToNode(site string, message *wire.RenewalMessage) {
 	s.sponsors[site].Receive(s.now, "node", message.Sponsor)
 }
 
-func (s *scatter) Touch(cell group.ID, touch *wire.Touch, _ time.Duration) {
+func (s *scatter) Touch(cell group.ID, touch *wire.Touch, _ time.Duration, _ bool) {
 	count := len(touch.Sessions)
 	answer := &wire.Touched{Index: 1 + touch.Number, Newest: make([]uint64, count), Barriers: make([]uint64, count)}
 	for range count {

@@ -339,7 +339,7 @@ func (s *stage) ToNode(site string, message *wire.RenewalMessage) {
 }
 
 // Touch is tried again every 100 ms until it gets through, as a stream does.
-func (s *stage) Touch(_ group.ID, touch *wire.Touch, within time.Duration) {
+func (s *stage) Touch(_ group.ID, touch *wire.Touch, within time.Duration, _ bool) {
 	s.touches++
 	done, saved := false, false
 	finish := func(answer *wire.Touched) {

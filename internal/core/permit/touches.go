@@ -85,16 +85,27 @@ func (h *Holder) sendTouches(now time.Duration, all bool) {
 		c.askedAt = min(c.askedAt, now)
 		touch := &wire.Touch{Holder: h.id, Number: h.Touches}
 		var requests []request
+		routine := !narrow
 		for _, l := range c.links {
 			if wish, gain := l.gain(now, narrow); gain >= min(enough, 0.5) && len(requests) < sessionsPerTouch {
+				routine = routine && l.onlyExtends(now, wish)
 				requests = append(requests, request{l, &wish})
 				touch.Sessions = append(touch.Sessions, h.ask(now, l, &wish))
 			}
 		}
 		touch.Sponsors = sponsorsOf(requests)
 		c.pending[touch.Number] = requests
-		h.out.Touch(c.id, touch, permitTime)
+		h.out.Touch(c.id, touch, permitTime, routine)
 	}
+}
+
+// onlyExtends reports whether a wish is for more of the permit that the link has, long before any renewal needs that.
+func (l *link) onlyExtends(now time.Duration, wish held) bool {
+	has := l.latest()
+	if has == nil || has.state != granted || has.panel == nil || l.lossy() || l.outdated {
+		return false
+	}
+	return wish.panel == has.panel && wish.names == has.names && has.ends-now > l.session.ttl+touchEvery
 }
 
 func (h *Holder) ask(now time.Duration, l *link, wish *held) *wire.Touch_Session {

@@ -61,6 +61,17 @@ func (r *Replica) awaitBeat() {
 	}
 }
 
+// nextSlot is when unhurried work that was last done at some time may be done again: at the next beat, or halfway to it.
+// So however late such frames come, they cost a dense cell two rounds in a beat. It confirms reads as often.
+// With beats at 0 and 200 ms, frames that come at 15, 40 and 70 ms share a round at 100.
+func (r *Replica) nextSlot(last time.Duration) time.Duration {
+	period := r.beatPeriod()
+	if period == 0 || !r.streams.density.Dense() || r.Bursting() {
+		return last
+	}
+	return r.nextBeat(last+1, period/slotsPerBeat)
+}
+
 // withLastBeat brings forward what has been held from one time and is due at another, to the last beat
 // between them. Little would join it after that. Rounds begin a little after their beat.
 func (r *Replica) withLastBeat(since, due time.Duration) time.Duration {

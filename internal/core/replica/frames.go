@@ -79,7 +79,7 @@ func (r *Replica) onFrame(c serving.Caller, frame *wire.Request) {
 		}
 		r.reply(c, outcome, answer)
 	})
-	p.inlet, p.patient = inlet, frame.Patient
+	p.inlet, p.patient, p.unhurried = inlet, frame.Patient, frame.Unhurried
 	p.copied = replication.CopiesOf(c.Site, frame)
 }
 

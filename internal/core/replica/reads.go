@@ -78,7 +78,7 @@ func (r *Replica) onQuery(c serving.Caller, request *wire.Request) {
 // readsMayRide reports whether reads wait that a round of writes would confirm about as soon as Raft.
 func (r *Replica) readsMayRide() bool {
 	since, some := r.server.Unasked()
-	return some && r.role == raft.StateLeader && r.proposals.bytes < replication.BatchBytes && r.now-since < 2*batchWindow
+	return some && r.role == raft.StateLeader && r.proposals.bytes < replication.BatchBytes && r.now-r.nextSlot(since) < 2*batchWindow
 }
 
 // confirmReadsBy lets the reads that wait share a proposal's round, and so cost no messages of their
@@ -87,6 +87,7 @@ func (r *Replica) confirmReadsBy(p *proposal) {
 	if !r.readsMayRide() {
 		return
 	}
+	r.proposals.confirmedAt = r.now
 	confirm, done := r.server.Ride(), p.done
 	p.done = func(outcome wire.Reply_Outcome, answer []byte) {
 		if outcome == wire.Reply_OK {
@@ -102,10 +103,14 @@ func (r *Replica) issueReads() time.Duration {
 	if !r.server.NeedsIndex() || !r.hasLeader() || r.appliedTerm < r.identity.Term {
 		return never
 	}
+	if due := r.nextSlot(r.proposals.confirmedAt); r.now < due {
+		return due
+	}
 	// A leader with writes in flight is likely to start another round soon.
 	if due := r.GathersUntil(); r.now < due && len(r.proposals.pending) > 1 && r.readsMayRide() {
 		return due
 	}
+	r.proposals.confirmedAt = r.now
 	r.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.origin), r.server.AskIndex()))
 	return never
 }

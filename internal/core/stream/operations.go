@@ -30,6 +30,8 @@ type Operation struct {
 	// LastAttempt says that a write is not sent again once it has failed, so that its leases' later
 	// writes need not wait for it.
 	LastAttempt bool
+	// Unhurried says that nothing waits for its answer to go on. It is a routine touch, or one of a session's overlapping writes.
+	Unhurried bool
 	// Refusal, if set, says why the operation is refused without being sent.
 	Refusal string
 	// Sending, if set, runs before the operation is first sent to each cell. It must not block or

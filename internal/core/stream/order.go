@@ -45,6 +45,12 @@ type ordering struct {
 
 func (op *Operation) mutations() []*wire.Mutation { return op.Body.GetWrite().GetMutations() }
 
+func (op *Operation) routineWrite() bool { return op.class != first && op.mutations() != nil }
+
+func (op *Operation) unhurried() bool {
+	return op.Unhurried && (op.routineWrite() || op.Body.GetTouch() != nil)
+}
+
 func (c *Caller) held(op *Operation) bool {
 	return len(c.stragglers) > 0 && slices.ContainsFunc(op.mutations(), func(m *wire.Mutation) bool {
 		first, found := c.stragglers[lease{m.Key, m.Fence}]

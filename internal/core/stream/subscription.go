@@ -140,7 +140,11 @@ func (c *Caller) settleAtNearest(u *Subscription) bool {
 		u.id, u.voter, u.via, u.received = c.newID(), best, c.enter(g, best), 0
 		c.subscriptions[u.id] = u
 	}
-	u.left, u.reviewAt = nil, c.now.Add(renewPeriod)
+	// A cell's subscriptions are renewed together, so that one packet carries them all.
+	if !c.now.Before(g.renewAt) {
+		g.renewAt = c.now.Add(renewPeriod)
+	}
+	u.left, u.reviewAt = nil, g.renewAt
 	if u.via != "" || u.voter.roundTrip > g.voters[0].roundTrip {
 		u.reviewAt = c.now.Add(farFor)
 		c.recheck(g, u.voter)

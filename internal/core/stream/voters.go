@@ -108,7 +108,9 @@ type groupState struct {
 	queue         queue
 	stream        stream
 	subscriptions []*Subscription
-	calls         []*Call
+	// renewAt is when they are next renewed.
+	renewAt time.Time
+	calls   []*Call
 	// reading counts the calls under way that go through the ramp.
 	reads   ramp
 	reading int

@@ -92,7 +92,7 @@ func (s *Site) send(site string, deliver func(*Site)) {
 }
 
 // Touch implements permit.Surroundings. The cell's first voter leads it. A touch that is lost times out.
-func (s *Site) Touch(id group.ID, touch *wire.Touch, within time.Duration) {
+func (s *Site) Touch(id group.ID, touch *wire.Touch, within time.Duration, _ bool) {
 	f, cell := s.fleet, s.fleet.cells[id]
 	done := false
 	finish := func(answer *wire.Touched) {

@@ -138,3 +138,51 @@ func TestOnABeatAReadAsksOnlyTheNearestQuorumUntilThatFails(t *testing.T) {
 	}
 	require.Less(t, messagesOfReads(strain.MostCrowding), messagesOfReads(0)-100*3)
 }
+
+// writeDensely has two sites write 600 times a second, for six seconds after the cell has come to count as dense.
+// It returns the messages, and the moments at which something was committed.
+func writeDensely(t *testing.T, jitter time.Duration, reads int) (messages, commits int) {
+	script(t, func(s scene) {
+		leader := s.cell.leader()
+		leader.crowding = strain.MostCrowding
+		var writers []*controller
+		for i, at := range s.at("A2", "C2") {
+			c, record := s.addController(at, &wire.Controller{Name: at.name}, 0), fmt.Sprintf("a/%d", i+1)
+			c.acquire(record, true, "")
+			s.await(grantWithin, "the grant", func() bool { return c.holds(record) })
+			writers = append(writers, c, c, c)
+		}
+		reader := s.newcomer(leader.name)
+		s.jitter = jitter
+		for step := -400; step < 600; step++ {
+			if step == 0 {
+				messages, commits = -s.counts.Messages, 0
+			}
+			for _, c := range writers {
+				new(writing).put(s, c, func() {})
+			}
+			if reads > 0 && step%(600/reads) == 0 {
+				reader.readAt(leader.name, 0, key, func(*wire.Answer) {})
+			}
+			entries := s.counts.Entries
+			if s.runFor(10 * time.Millisecond); s.counts.Entries > entries {
+				commits++
+			}
+		}
+		messages += s.counts.Messages
+	})
+	return messages, commits
+}
+
+func TestReadsOfADenseCellShareTheirConfirmations(t *testing.T) {
+	const reads = 300
+	without, _ := writeDensely(t, 0, 0)
+	with, _ := writeDensely(t, 0, reads)
+	// Each has its request and its answer.
+	require.Less(t, with-without, 3*reads)
+}
+
+func TestLateFramesCostADenseCellTwoRoundsInABeat(t *testing.T) {
+	_, commits := writeDensely(t, 50*time.Millisecond, 0)
+	require.LessOrEqual(t, commits, 2*int(6*time.Second/beat.Widest)+2)
+}

@@ -63,8 +63,8 @@ func (p *permits) with(change func(now time.Duration)) {
 }
 
 // Touch implements permit.Surroundings.
-func (p *permits) Touch(cell group.ID, touch *wire.Touch, within time.Duration) {
-	op := &stream.Operation{Body: &wire.Operation{Kind: &wire.Operation_Touch{Touch: touch}}, Cell: cell, Deadline: instant(p.clock() + within)}
+func (p *permits) Touch(cell group.ID, touch *wire.Touch, within time.Duration, routine bool) {
+	op := &stream.Operation{Body: &wire.Operation{Kind: &wire.Operation_Touch{Touch: touch}}, Cell: cell, Deadline: instant(p.clock() + within), Unhurried: routine}
 	op.Done = func(_ group.ID, result *wire.Result, _ error) {
 		p.with(func(now time.Duration) { p.holder.Touched(now, cell, touch.Number, result.GetTouched()) })
 	}

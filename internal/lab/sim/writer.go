@@ -83,6 +83,7 @@ func (c *controller) sendWrites() {
 		}
 		routed, link := &stream.Operation{Body: body, LastAttempt: attempt.Last}, c.link
 		attempts = append(attempts, func() {
+			routed.Unhurried = len(attempts) > 1
 			c.route(o.Request.operation, routed, attempt.Timeout, func(result *wire.Result, err error) {
 				if c.link == link {
 					// The controller has a clock of its own.

@@ -45,9 +45,14 @@ type line struct {
 type batch struct {
 	caller     *route.Caller
 	operations []*route.Operation
+	// overlapping says that its caller has lately sent several at once, and so does not await each answer.
+	overlapping bool
 }
 
 func (b *batch) flush() {
+	for _, op := range b.operations {
+		op.Unhurried = b.overlapping
+	}
 	b.caller.Submit(b.operations...)
 	b.operations = buffers.Emptied(b.operations)
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/failure"
 	"example.com/kestrel/internal/node/inflow"
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/buffers"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -115,6 +116,7 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 	who := newCaller(stream.Context(), "")
 	request := &kestrelv1.OperateRequest{}
 	begun := &batch{caller: g.config.Caller}
+	var overlappedAt time.Time
 	for {
 		*request = kestrelv1.OperateRequest{Operations: buffers.Emptied(request.Operations)}
 		if err := stream.RecvMsg(request); err != nil {
@@ -131,6 +133,10 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		}
 		now := time.Now()
 		g.reads.NoteCall(who.connection, now)
+		if len(request.Operations) > 1 {
+			overlappedAt = now
+		}
+		begun.overlapping = now.Sub(overlappedAt) < beat.SharedFor
 		for _, op := range request.Operations {
 			deadline := inflow.AnswerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
 			if err := p.admit(stream.Context(), arrival{who: who, op: op, deadline: deadline}, begun); err != nil {
