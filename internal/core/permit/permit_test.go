@@ -170,7 +170,7 @@ func (r *ruler) ToNode(_ string, message *wire.RenewalMessage) {
 }
 
 func (*ruler) Touch(group.ID, *wire.Touch, time.Duration, bool) {}
-func (*ruler) Confirm(uint64, []*wire.Confirmation)       {}
+func (*ruler) Confirm(uint64, []*wire.Confirmation)             {}
 
 func TestEveryMessageFitsADatagram(t *testing.T) {
 	var r ruler
