@@ -89,6 +89,9 @@ func EveryStatus() FeedOption { return func(f *feed) { f.everyStatus = true } }
 // ForBackup has [FeedBatch.Message] give all that a restore needs. With [FromNow], a home may then begin late, at its [FeedSynced].
 func ForBackup() FeedOption { return func(f *feed) { f.request.ForBackup = true } }
 
+// OfRealm limits a feed [ForBackup] of all homes to those of a realm, or with "" of none. Only a node in the realm gives it.
+func OfRealm(realm string) FeedOption { return func(f *feed) { f.request.Realm = &realm } }
+
 // Feed yields a snapshot of the records under a prefix and then every change to them, once, in whole batches, and in order
 // within each home. The prefix is read as a certificate's is: "nyc/billing/", the key space "subscribers.", "*/radios/" in every
 // home, or "" for all. Homes that are in the cursor resume there instead. The cursor may be nil, and is not changed.

@@ -108,7 +108,7 @@ func (c *Client) Locate(ctx context.Context, key string) (Location, error) {
 	}
 	return read(ctx, c, func(ctx context.Context, api kestrelv1.OwnershipClient) (Location, error) {
 		response, err := api.Locate(ctx, &kestrelv1.LocateRequest{Key: key})
-		return Location{response.GetCell(), response.GetLeader(), response.GetVoters()}, err
+		return Location{Cell: response.GetCell(), Leader: response.GetLeader(), Voters: response.GetVoters(), Realm: response.GetRealm()}, err
 	})
 }
 

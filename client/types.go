@@ -32,6 +32,8 @@ type Location struct {
 	Cell   string
 	Leader string
 	Voters []string
+	// Realm is that in which the home stays, or empty.
+	Realm string
 }
 
 // Controller describes a session.

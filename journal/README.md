@@ -148,6 +148,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Stopping a program when `hold` cannot](guarding-programs.md): the guard process.
 - [One rule for the threads of the Python and Java libraries](threads-of-the-libraries.md): what an exception may cost.
 - [Going back to a moment](revert.md): dating changes, and borrowing records from their owners.
+- [Realms have cells of their own](realms.md): keeping homes in some regions.
 - [Records that expire](records-that-expire.md): why each replica keeps its own time.
 - [The feed](feed.md): history on disk, and cursors across homes.
 - [Evening out a pool](rebalance.md): why the caller names each move, and no cell keeps a plan.

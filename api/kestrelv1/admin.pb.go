@@ -131,7 +131,7 @@ func (x RegionStatus_Heirs) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionStatus_Heirs.Descriptor instead.
 func (RegionStatus_Heirs) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type SiteStatus_Reach int32
@@ -181,7 +181,7 @@ func (x SiteStatus_Reach) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Reach.Descriptor instead.
 func (SiteStatus_Reach) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type SiteStatus_Duty int32
@@ -230,7 +230,7 @@ func (x SiteStatus_Duty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Duty.Descriptor instead.
 func (SiteStatus_Duty) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 1}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9, 1}
 }
 
 type SiteStatus_Path int32
@@ -283,7 +283,7 @@ func (x SiteStatus_Path) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Path.Descriptor instead.
 func (SiteStatus_Path) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8, 2}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9, 2}
 }
 
 type GroupStatus_Kind int32
@@ -335,7 +335,7 @@ func (x GroupStatus_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupStatus_Kind.Descriptor instead.
 func (GroupStatus_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type FinishUpgradeRequest struct {
@@ -595,7 +595,8 @@ type StatusResponse struct {
 	Quotas    []*QuotaStatus `protobuf:"bytes,140,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Stop      *StopVerdict   `protobuf:"bytes,120,opt,name=stop,proto3" json:"stop,omitempty"`
 	// The format in which the fleet writes and talks.
-	Format        uint32 `protobuf:"varint,121,opt,name=format,proto3" json:"format,omitempty"`
+	Format        uint32         `protobuf:"varint,121,opt,name=format,proto3" json:"format,omitempty"`
+	Realms        []*RealmStatus `protobuf:"bytes,540,rep,name=realms,proto3" json:"realms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +736,100 @@ func (x *StatusResponse) GetFormat() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetRealms() []*RealmStatus {
+	if x != nil {
+		return x.Realms
+	}
+	return nil
+}
+
+// RealmStatus is a set of regions that some homes never leave.
+type RealmStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Regions []string               `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	Homes   uint32                 `protobuf:"varint,3,opt,name=homes,proto3" json:"homes,omitempty"`
+	Cells   []string               `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Its regions have the sites for cells that survive the loss of any one.
+	SurvivesRegion bool `protobuf:"varint,5,opt,name=survives_region,json=survivesRegion,proto3" json:"survives_region,omitempty"`
+	// Those of its cells that lack a voter. They take none from outside.
+	ShortCells    []string `protobuf:"bytes,6,rep,name=short_cells,json=shortCells,proto3" json:"short_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RealmStatus) Reset() {
+	*x = RealmStatus{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RealmStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RealmStatus) ProtoMessage() {}
+
+func (x *RealmStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RealmStatus.ProtoReflect.Descriptor instead.
+func (*RealmStatus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RealmStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RealmStatus) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *RealmStatus) GetHomes() uint32 {
+	if x != nil {
+		return x.Homes
+	}
+	return 0
+}
+
+func (x *RealmStatus) GetCells() []string {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *RealmStatus) GetSurvivesRegion() bool {
+	if x != nil {
+		return x.SurvivesRegion
+	}
+	return false
+}
+
+func (x *RealmStatus) GetShortCells() []string {
+	if x != nil {
+		return x.ShortCells
+	}
+	return nil
+}
+
 // StopVerdict holds for the moment of the look. It reserves nothing.
 type StopVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -747,7 +842,7 @@ type StopVerdict struct {
 
 func (x *StopVerdict) Reset() {
 	*x = StopVerdict{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +854,7 @@ func (x *StopVerdict) String() string {
 func (*StopVerdict) ProtoMessage() {}
 
 func (x *StopVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +867,7 @@ func (x *StopVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVerdict.ProtoReflect.Descriptor instead.
 func (*StopVerdict) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StopVerdict) GetSafe() bool {
@@ -817,14 +912,15 @@ type RegionStatus struct {
 	CellsToAdd  uint32 `protobuf:"varint,520,opt,name=cells_to_add,json=cellsToAdd,proto3" json:"cells_to_add,omitempty"`
 	HomesToMove uint32 `protobuf:"varint,521,opt,name=homes_to_move,json=homesToMove,proto3" json:"homes_to_move,omitempty"`
 	// Its steward has measured the cells, and has none to add and no home to move.
-	Arranged      bool `protobuf:"varint,522,opt,name=arranged,proto3" json:"arranged,omitempty"`
+	Arranged      bool   `protobuf:"varint,522,opt,name=arranged,proto3" json:"arranged,omitempty"`
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +932,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +945,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -964,6 +1060,13 @@ func (x *RegionStatus) GetArranged() bool {
 	return false
 }
 
+func (x *RegionStatus) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
 // Forecast is what the loss of a region would ask of the others, going by what their machines now have to spare.
 type Forecast struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -981,7 +1084,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1096,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1109,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Forecast) GetFailoverMs() uint32 {
@@ -1060,7 +1163,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1175,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1188,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -1189,13 +1292,15 @@ type GroupStatus struct {
 	// The voter for whose sake the cell refuses growth, if any.
 	ShortOfDisk   string `protobuf:"bytes,18,opt,name=short_of_disk,json=shortOfDisk,proto3" json:"short_of_disk,omitempty"`
 	ShortOfMemory string `protobuf:"bytes,19,opt,name=short_of_memory,json=shortOfMemory,proto3" json:"short_of_memory,omitempty"`
+	// Of a cell that keeps a realm's homes.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1312,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1325,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1356,6 +1461,13 @@ func (x *GroupStatus) GetShortOfMemory() string {
 	return ""
 }
 
+func (x *GroupStatus) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
 type Incident struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// RFC 3339, as Failover.at.
@@ -1368,7 +1480,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1492,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1505,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Incident) GetSeenAt() string {
@@ -1429,7 +1541,7 @@ type FailoversRequest struct {
 
 func (x *FailoversRequest) Reset() {
 	*x = FailoversRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1553,7 @@ func (x *FailoversRequest) String() string {
 func (*FailoversRequest) ProtoMessage() {}
 
 func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1566,7 @@ func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
 func (*FailoversRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FailoversRequest) GetLimit() uint32 {
@@ -1483,7 +1595,7 @@ type FailoversResponse struct {
 
 func (x *FailoversResponse) Reset() {
 	*x = FailoversResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1607,7 @@ func (x *FailoversResponse) String() string {
 func (*FailoversResponse) ProtoMessage() {}
 
 func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1620,7 @@ func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
 func (*FailoversResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FailoversResponse) GetFailovers() []*Failover {
@@ -1553,7 +1665,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1677,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1690,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Failover) GetAt() string {
@@ -1666,7 +1778,7 @@ type ControllersRequest struct {
 
 func (x *ControllersRequest) Reset() {
 	*x = ControllersRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1790,7 @@ func (x *ControllersRequest) String() string {
 func (*ControllersRequest) ProtoMessage() {}
 
 func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1803,7 @@ func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersRequest.ProtoReflect.Descriptor instead.
 func (*ControllersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type ControllersResponse struct {
@@ -1707,7 +1819,7 @@ type ControllersResponse struct {
 
 func (x *ControllersResponse) Reset() {
 	*x = ControllersResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1831,7 @@ func (x *ControllersResponse) String() string {
 func (*ControllersResponse) ProtoMessage() {}
 
 func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1844,7 @@ func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersResponse.ProtoReflect.Descriptor instead.
 func (*ControllersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControllersResponse) GetControllers() []*ControllerStatus {
@@ -1773,7 +1885,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1897,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1910,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1872,7 +1984,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1996,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2009,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -1949,7 +2061,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2073,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2086,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Quota) GetPrefix() string {
@@ -2010,7 +2122,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2134,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2147,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -2068,7 +2180,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2192,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2205,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QuotaStatus) GetQuota() *Quota {
@@ -2152,7 +2264,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2276,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2289,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -2212,7 +2324,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2336,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2349,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -2268,7 +2380,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2392,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2405,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -2330,7 +2442,7 @@ type DrainRegionRequest struct {
 
 func (x *DrainRegionRequest) Reset() {
 	*x = DrainRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2454,7 @@ func (x *DrainRegionRequest) String() string {
 func (*DrainRegionRequest) ProtoMessage() {}
 
 func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2467,7 @@ func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRegionRequest.ProtoReflect.Descriptor instead.
 func (*DrainRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainRegionRequest) GetRegion() string {
@@ -2392,7 +2504,7 @@ type RetirePoolRequest struct {
 
 func (x *RetirePoolRequest) Reset() {
 	*x = RetirePoolRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2516,7 @@ func (x *RetirePoolRequest) String() string {
 func (*RetirePoolRequest) ProtoMessage() {}
 
 func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2529,7 @@ func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirePoolRequest.ProtoReflect.Descriptor instead.
 func (*RetirePoolRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetirePoolRequest) GetPool() string {
@@ -2456,7 +2568,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2580,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2593,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RebalanceRequest) GetPool() string {
@@ -2530,7 +2642,7 @@ type RebalanceProgress struct {
 
 func (x *RebalanceProgress) Reset() {
 	*x = RebalanceProgress{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2654,7 @@ func (x *RebalanceProgress) String() string {
 func (*RebalanceProgress) ProtoMessage() {}
 
 func (x *RebalanceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2667,7 @@ func (x *RebalanceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceProgress.ProtoReflect.Descriptor instead.
 func (*RebalanceProgress) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RebalanceProgress) GetDone() bool {
@@ -2622,7 +2734,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2746,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2759,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -2693,7 +2805,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2817,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2830,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -2755,14 +2867,18 @@ type AddHomeRequest struct {
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// Create a key space of that name: the homes NAME.00 to NAME.63, spread over all regions unless
 	// one is given. An ID belongs to the home whose number is its CRC-32 (IEEE) modulo 64.
-	Space         bool `protobuf:"varint,3,opt,name=space,proto3" json:"space,omitempty"`
+	Space bool `protobuf:"varint,3,opt,name=space,proto3" json:"space,omitempty"`
+	// The homes stay in the regions of this realm, for ever. A key space is then spread over those.
+	Realm string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
+	// Go ahead even if the realm's records would not survive the loss of one of its regions.
+	Force         bool `protobuf:"varint,541,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2890,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2903,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -2811,18 +2927,34 @@ func (x *AddHomeRequest) GetSpace() bool {
 	return false
 }
 
+func (x *AddHomeRequest) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *AddHomeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type GrowRegionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// The number of cells that it should have at least.
-	Cells         uint32 `protobuf:"varint,2,opt,name=cells,proto3" json:"cells,omitempty"`
+	Cells uint32 `protobuf:"varint,2,opt,name=cells,proto3" json:"cells,omitempty"`
+	// Counts the cells of the region's realm, and not its others.
+	OfRealm       bool `protobuf:"varint,540,opt,name=of_realm,json=ofRealm,proto3" json:"of_realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2966,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2979,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -2862,6 +2994,13 @@ func (x *GrowRegionRequest) GetCells() uint32 {
 		return x.Cells
 	}
 	return 0
+}
+
+func (x *GrowRegionRequest) GetOfRealm() bool {
+	if x != nil {
+		return x.OfRealm
+	}
+	return false
 }
 
 type MoveHomeRequest struct {
@@ -2879,7 +3018,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3030,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3043,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -2948,7 +3087,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3099,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3112,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -3012,7 +3151,7 @@ type RebalanceProgress_Share struct {
 
 func (x *RebalanceProgress_Share) Reset() {
 	*x = RebalanceProgress_Share{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3163,7 @@ func (x *RebalanceProgress_Share) String() string {
 func (*RebalanceProgress_Share) ProtoMessage() {}
 
 func (x *RebalanceProgress_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3176,7 @@ func (x *RebalanceProgress_Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceProgress_Share.ProtoReflect.Descriptor instead.
 func (*RebalanceProgress_Share) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *RebalanceProgress_Share) GetName() string {
@@ -3101,7 +3240,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04stop\x18x \x03(\tR\x04stop\x12\x18\n" +
-	"\arestart\x18y \x01(\bR\arestart\"\xba\x05\n" +
+	"\arestart\x18y \x01(\bR\arestart\"\xec\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x129\n" +
@@ -3118,15 +3257,24 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x05pools\x18\f \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\x120\n" +
 	"\x06quotas\x18\x8c\x01 \x03(\v2\x17.kestrel.v1.QuotaStatusR\x06quotas\x12+\n" +
 	"\x04stop\x18x \x01(\v2\x17.kestrel.v1.StopVerdictR\x04stop\x12\x16\n" +
-	"\x06format\x18y \x01(\rR\x06format\"E\n" +
+	"\x06format\x18y \x01(\rR\x06format\x120\n" +
+	"\x06realms\x18\x9c\x04 \x03(\v2\x17.kestrel.v1.RealmStatusR\x06realms\"E\n" +
 	"\x06Health\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aHEALTHY\x10\x01\x12\f\n" +
 	"\bDEGRADED\x10\x02\x12\x0f\n" +
-	"\vUNAVAILABLE\x10\x03\"?\n" +
+	"\vUNAVAILABLE\x10\x03\"\xb1\x01\n" +
+	"\vRealmStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aregions\x18\x02 \x03(\tR\aregions\x12\x14\n" +
+	"\x05homes\x18\x03 \x01(\rR\x05homes\x12\x14\n" +
+	"\x05cells\x18\x04 \x03(\tR\x05cells\x12'\n" +
+	"\x0fsurvives_region\x18\x05 \x01(\bR\x0esurvivesRegion\x12\x1f\n" +
+	"\vshort_cells\x18\x06 \x03(\tR\n" +
+	"shortCells\"?\n" +
 	"\vStopVerdict\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
-	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\xe2\x04\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"\xf9\x04\n" +
 	"\fRegionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\tR\x06quorum\x12\x1a\n" +
@@ -3145,7 +3293,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\fcells_to_add\x18\x88\x04 \x01(\rR\n" +
 	"cellsToAdd\x12#\n" +
 	"\rhomes_to_move\x18\x89\x04 \x01(\rR\vhomesToMove\x12\x1b\n" +
-	"\barranged\x18\x8a\x04 \x01(\bR\barranged\"=\n" +
+	"\barranged\x18\x8a\x04 \x01(\bR\barranged\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"=\n" +
 	"\x05Heirs\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\v\n" +
@@ -3186,7 +3335,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\fNO_LARGE_UDP\x10\x02\x12\n" +
 	"\n" +
 	"\x06NO_TCP\x10\x03B\x06\n" +
-	"\x04_bbr\"\xf5\x04\n" +
+	"\x04_bbr\"\x8c\x05\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.kestrel.v1.GroupStatus.KindR\x04kind\x12\x16\n" +
@@ -3208,7 +3357,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\tfailovers\x18\x10 \x01(\x01R\tfailovers\x12)\n" +
 	"\x10failover_records\x18\x11 \x01(\x01R\x0ffailoverRecords\x12\"\n" +
 	"\rshort_of_disk\x18\x12 \x01(\tR\vshortOfDisk\x12&\n" +
-	"\x0fshort_of_memory\x18\x13 \x01(\tR\rshortOfMemory\"7\n" +
+	"\x0fshort_of_memory\x18\x13 \x01(\tR\rshortOfMemory\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"7\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04ROOT\x10\x01\x12\n" +
@@ -3327,14 +3477,17 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
-	"\x05watch\x18\x04 \x01(\bR\x05watch\"R\n" +
+	"\x05watch\x18\x04 \x01(\bR\x05watch\"\x80\x01\n" +
 	"\x0eAddHomeRequest\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
-	"\x05space\x18\x03 \x01(\bR\x05space\"A\n" +
+	"\x05space\x18\x03 \x01(\bR\x05space\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\x12\x15\n" +
+	"\x05force\x18\x9d\x04 \x01(\bR\x05force\"]\n" +
 	"\x11GrowRegionRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\"h\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\x12\x1a\n" +
+	"\bof_realm\x18\x9c\x04 \x01(\bR\aofRealm\"h\n" +
 	"\x0fMoveHomeRequest\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x17\n" +
@@ -3378,7 +3531,7 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),      // 0: kestrel.v1.StatusResponse.Health
 	(RegionStatus_Heirs)(0),         // 1: kestrel.v1.RegionStatus.Heirs
@@ -3391,96 +3544,98 @@ var file_kestrel_v1_admin_proto_goTypes = []any{
 	(*Progress)(nil),                // 8: kestrel.v1.Progress
 	(*StatusRequest)(nil),           // 9: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),          // 10: kestrel.v1.StatusResponse
-	(*StopVerdict)(nil),             // 11: kestrel.v1.StopVerdict
-	(*RegionStatus)(nil),            // 12: kestrel.v1.RegionStatus
-	(*Forecast)(nil),                // 13: kestrel.v1.Forecast
-	(*SiteStatus)(nil),              // 14: kestrel.v1.SiteStatus
-	(*GroupStatus)(nil),             // 15: kestrel.v1.GroupStatus
-	(*Incident)(nil),                // 16: kestrel.v1.Incident
-	(*FailoversRequest)(nil),        // 17: kestrel.v1.FailoversRequest
-	(*FailoversResponse)(nil),       // 18: kestrel.v1.FailoversResponse
-	(*Failover)(nil),                // 19: kestrel.v1.Failover
-	(*ControllersRequest)(nil),      // 20: kestrel.v1.ControllersRequest
-	(*ControllersResponse)(nil),     // 21: kestrel.v1.ControllersResponse
-	(*ControllerStatus)(nil),        // 22: kestrel.v1.ControllerStatus
-	(*PoolStatus)(nil),              // 23: kestrel.v1.PoolStatus
-	(*Quota)(nil),                   // 24: kestrel.v1.Quota
-	(*SetQuotaRequest)(nil),         // 25: kestrel.v1.SetQuotaRequest
-	(*QuotaStatus)(nil),             // 26: kestrel.v1.QuotaStatus
-	(*ApplyTopologyRequest)(nil),    // 27: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil),   // 28: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),        // 29: kestrel.v1.DrainSiteRequest
-	(*DrainRegionRequest)(nil),      // 30: kestrel.v1.DrainRegionRequest
-	(*RetirePoolRequest)(nil),       // 31: kestrel.v1.RetirePoolRequest
-	(*RebalanceRequest)(nil),        // 32: kestrel.v1.RebalanceRequest
-	(*RebalanceProgress)(nil),       // 33: kestrel.v1.RebalanceProgress
-	(*RetireSiteRequest)(nil),       // 34: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),     // 35: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),          // 36: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),       // 37: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),         // 38: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),        // 39: kestrel.v1.MoveHomeResponse
-	(*RebalanceProgress_Share)(nil), // 40: kestrel.v1.RebalanceProgress.Share
+	(*RealmStatus)(nil),             // 11: kestrel.v1.RealmStatus
+	(*StopVerdict)(nil),             // 12: kestrel.v1.StopVerdict
+	(*RegionStatus)(nil),            // 13: kestrel.v1.RegionStatus
+	(*Forecast)(nil),                // 14: kestrel.v1.Forecast
+	(*SiteStatus)(nil),              // 15: kestrel.v1.SiteStatus
+	(*GroupStatus)(nil),             // 16: kestrel.v1.GroupStatus
+	(*Incident)(nil),                // 17: kestrel.v1.Incident
+	(*FailoversRequest)(nil),        // 18: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),       // 19: kestrel.v1.FailoversResponse
+	(*Failover)(nil),                // 20: kestrel.v1.Failover
+	(*ControllersRequest)(nil),      // 21: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),     // 22: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),        // 23: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),              // 24: kestrel.v1.PoolStatus
+	(*Quota)(nil),                   // 25: kestrel.v1.Quota
+	(*SetQuotaRequest)(nil),         // 26: kestrel.v1.SetQuotaRequest
+	(*QuotaStatus)(nil),             // 27: kestrel.v1.QuotaStatus
+	(*ApplyTopologyRequest)(nil),    // 28: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil),   // 29: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),        // 30: kestrel.v1.DrainSiteRequest
+	(*DrainRegionRequest)(nil),      // 31: kestrel.v1.DrainRegionRequest
+	(*RetirePoolRequest)(nil),       // 32: kestrel.v1.RetirePoolRequest
+	(*RebalanceRequest)(nil),        // 33: kestrel.v1.RebalanceRequest
+	(*RebalanceProgress)(nil),       // 34: kestrel.v1.RebalanceProgress
+	(*RetireSiteRequest)(nil),       // 35: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),     // 36: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),          // 37: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),       // 38: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),         // 39: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),        // 40: kestrel.v1.MoveHomeResponse
+	(*RebalanceProgress_Share)(nil), // 41: kestrel.v1.RebalanceProgress.Share
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
-	12, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
-	15, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
-	16, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
-	19, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
-	23, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
-	26, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
-	11, // 7: kestrel.v1.StatusResponse.stop:type_name -> kestrel.v1.StopVerdict
-	14, // 8: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
-	1,  // 9: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
-	13, // 10: kestrel.v1.RegionStatus.forecast:type_name -> kestrel.v1.Forecast
-	2,  // 11: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
-	3,  // 12: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
-	4,  // 13: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
-	5,  // 14: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	19, // 15: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
-	22, // 16: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
-	23, // 17: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
-	24, // 18: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
-	24, // 19: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
-	40, // 20: kestrel.v1.RebalanceProgress.shares:type_name -> kestrel.v1.RebalanceProgress.Share
-	9,  // 21: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	17, // 22: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	20, // 23: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	27, // 24: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	29, // 25: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	30, // 26: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
-	31, // 27: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
-	32, // 28: kestrel.v1.Admin.Rebalance:input_type -> kestrel.v1.RebalanceRequest
-	34, // 29: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	35, // 30: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	36, // 31: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	37, // 32: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	38, // 33: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	7,  // 34: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
-	6,  // 35: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
-	25, // 36: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
-	10, // 37: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	18, // 38: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	21, // 39: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	28, // 40: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	8,  // 41: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	8,  // 42: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
-	8,  // 43: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
-	33, // 44: kestrel.v1.Admin.Rebalance:output_type -> kestrel.v1.RebalanceProgress
-	8,  // 45: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	8,  // 46: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	8,  // 47: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	8,  // 48: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	39, // 49: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	8,  // 50: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
-	8,  // 51: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
-	8,  // 52: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
-	37, // [37:53] is the sub-list for method output_type
-	21, // [21:37] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
+	16, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
+	17, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
+	20, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
+	24, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
+	27, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
+	12, // 7: kestrel.v1.StatusResponse.stop:type_name -> kestrel.v1.StopVerdict
+	11, // 8: kestrel.v1.StatusResponse.realms:type_name -> kestrel.v1.RealmStatus
+	15, // 9: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
+	1,  // 10: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
+	14, // 11: kestrel.v1.RegionStatus.forecast:type_name -> kestrel.v1.Forecast
+	2,  // 12: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
+	3,  // 13: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
+	4,  // 14: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
+	5,  // 15: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
+	20, // 16: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	23, // 17: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	24, // 18: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	25, // 19: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
+	25, // 20: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
+	41, // 21: kestrel.v1.RebalanceProgress.shares:type_name -> kestrel.v1.RebalanceProgress.Share
+	9,  // 22: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	18, // 23: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	21, // 24: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	28, // 25: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	30, // 26: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	31, // 27: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
+	32, // 28: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
+	33, // 29: kestrel.v1.Admin.Rebalance:input_type -> kestrel.v1.RebalanceRequest
+	35, // 30: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	36, // 31: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	37, // 32: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	38, // 33: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	39, // 34: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	7,  // 35: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	6,  // 36: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
+	26, // 37: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
+	10, // 38: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	19, // 39: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	22, // 40: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	29, // 41: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	8,  // 42: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	8,  // 43: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
+	8,  // 44: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
+	34, // 45: kestrel.v1.Admin.Rebalance:output_type -> kestrel.v1.RebalanceProgress
+	8,  // 46: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	8,  // 47: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	8,  // 48: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	8,  // 49: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	40, // 50: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	8,  // 51: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	8,  // 52: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
+	8,  // 53: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
+	38, // [38:54] is the sub-list for method output_type
+	22, // [22:38] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_admin_proto_init() }
@@ -3488,15 +3643,15 @@ func file_kestrel_v1_admin_proto_init() {
 	if File_kestrel_v1_admin_proto != nil {
 		return
 	}
-	file_kestrel_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_kestrel_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

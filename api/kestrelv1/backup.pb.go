@@ -146,7 +146,9 @@ type ReadBackupRequest struct {
 	// The cells that are given up with it.
 	OtherCells []string `protobuf:"bytes,3,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
 	// Is only copied to the summary.
-	WithChanges   bool `protobuf:"varint,140,opt,name=with_changes,json=withChanges,proto3" json:"with_changes,omitempty"`
+	WithChanges bool `protobuf:"varint,140,opt,name=with_changes,json=withChanges,proto3" json:"with_changes,omitempty"`
+	// If set, only this realm's homes, or with "" those of no realm. The node must then be in the realm.
+	Realm         *string `protobuf:"bytes,540,opt,name=realm,proto3,oneof" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *ReadBackupRequest) GetWithChanges() bool {
 		return x.WithChanges
 	}
 	return false
+}
+
+func (x *ReadBackupRequest) GetRealm() string {
+	if x != nil && x.Realm != nil {
+		return *x.Realm
+	}
+	return ""
 }
 
 // BackupFrame is one message of a backup's stream, and of its file.
@@ -544,7 +553,11 @@ type BackupSummary struct {
 	// The file is to have a header that releases before 0.7.0 refuse, since they would leave out or misread its changes.
 	BarsOldReaders bool `protobuf:"varint,143,opt,name=bars_old_readers,json=barsOldReaders,proto3" json:"bars_old_readers,omitempty"`
 	// The Unix time when every home had been read, by the clock of the command that wrote the file. Releases before 0.8.0 leave it zero.
-	FinishedMs    int64 `protobuf:"varint,400,opt,name=finished_ms,json=finishedMs,proto3" json:"finished_ms,omitempty"`
+	FinishedMs int64 `protobuf:"varint,400,opt,name=finished_ms,json=finishedMs,proto3" json:"finished_ms,omitempty"`
+	// As in ReadBackupRequest.
+	Realm *string `protobuf:"bytes,540,opt,name=realm,proto3,oneof" json:"realm,omitempty"`
+	// The cluster's other homes, if the backup is of one realm or of none. It has only their names, regions and realms.
+	LeftOut       []*BackupHome `protobuf:"bytes,541,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +697,20 @@ func (x *BackupSummary) GetFinishedMs() int64 {
 	return 0
 }
 
+func (x *BackupSummary) GetRealm() string {
+	if x != nil && x.Realm != nil {
+		return *x.Realm
+	}
+	return ""
+}
+
+func (x *BackupSummary) GetLeftOut() []*BackupHome {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
 type BackupHome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -695,7 +722,9 @@ type BackupHome struct {
 	// Says how many followed changes have been applied to the home. A restore resumes it only from the same edition.
 	Edition uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
 	// In a restore: about the least that the home will take on a disk.
-	StoredBytes   uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// A restore keeps the home in this realm.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +806,13 @@ func (x *BackupHome) GetStoredBytes() uint64 {
 		return x.StoredBytes
 	}
 	return 0
+}
+
+func (x *BackupHome) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
 }
 
 type BeginRestoreRequest struct {
@@ -937,6 +973,8 @@ type Intake struct {
 	Bytes map[uint64]uint64 `protobuf:"bytes,141,rep,name=bytes,proto3" json:"bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The homes that serve the records of another edition than was asked for, and are left so.
 	OtherEditions []string `protobuf:"bytes,160,rep,name=other_editions,json=otherEditions,proto3" json:"other_editions,omitempty"`
+	// The node keeps each home in its realm, which those before 0.8.0 do not.
+	KnowsRealms   bool `protobuf:"varint,540,opt,name=knows_realms,json=knowsRealms,proto3" json:"knows_realms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1147,13 @@ func (x *Intake) GetOtherEditions() []string {
 		return x.OtherEditions
 	}
 	return nil
+}
+
+func (x *Intake) GetKnowsRealms() bool {
+	if x != nil {
+		return x.KnowsRealms
+	}
+	return false
 }
 
 type RestorePageRequest struct {
@@ -2253,13 +2298,15 @@ var File_kestrel_v1_backup_proto protoreflect.FileDescriptor
 const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17kestrel/v1/backup.proto\x12\n" +
-	"kestrel.v1\x1a\x16kestrel/v1/admin.proto\x1a\x1akestrel/v1/ownership.proto\"\x86\x01\n" +
+	"kestrel.v1\x1a\x16kestrel/v1/admin.proto\x1a\x1akestrel/v1/ownership.proto\"\xac\x01\n" +
 	"\x11ReadBackupRequest\x12\x18\n" +
 	"\asalvage\x18\x01 \x01(\bR\asalvage\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vother_cells\x18\x03 \x03(\tR\n" +
 	"otherCells\x12\"\n" +
-	"\fwith_changes\x18\x8c\x01 \x01(\bR\vwithChanges\"\xc9\x01\n" +
+	"\fwith_changes\x18\x8c\x01 \x01(\bR\vwithChanges\x12\x1a\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tH\x00R\x05realm\x88\x01\x01B\b\n" +
+	"\x06_realm\"\xc9\x01\n" +
 	"\vBackupFrame\x12,\n" +
 	"\x04page\x18\x01 \x01(\v2\x16.kestrel.v1.BackupPageH\x00R\x04page\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryH\x00R\x06commit\x12\x18\n" +
@@ -2282,7 +2329,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
 	"\x03lot\x18\b \x01(\x04R\x03lot\x12*\n" +
-	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\"\x8b\x04\n" +
+	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\"\xe5\x04\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -2302,7 +2349,10 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x0elots_by_holder\x18\x8e\x01 \x01(\bR\flotsByHolder\x12)\n" +
 	"\x10bars_old_readers\x18\x8f\x01 \x01(\bR\x0ebarsOldReaders\x12 \n" +
 	"\vfinished_ms\x18\x90\x03 \x01(\x03R\n" +
-	"finishedMs\"\xbf\x01\n" +
+	"finishedMs\x12\x1a\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tH\x00R\x05realm\x88\x01\x01\x122\n" +
+	"\bleft_out\x18\x9d\x04 \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOutB\b\n" +
+	"\x06_realm\"\xd6\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2311,7 +2361,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12!\n" +
-	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\"\xaa\x03\n" +
+	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"\xaa\x03\n" +
 	"\x13BeginRestoreRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x1e\n" +
@@ -2327,7 +2378,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\rearlier_bytes\x18\x8c\x01 \x03(\v21.kestrel.v1.BeginRestoreRequest.EarlierBytesEntryR\fearlierBytes\x1a?\n" +
 	"\x11EarlierBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa2\a\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -2354,7 +2405,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\rsites_to_wipe\x18\x11 \x03(\tR\vsitesToWipe\x12&\n" +
 	"\x0eknows_editions\x18\x8c\x01 \x01(\bR\rknowsEditions\x124\n" +
 	"\x05bytes\x18\x8d\x01 \x03(\v2\x1d.kestrel.v1.Intake.BytesEntryR\x05bytes\x12&\n" +
-	"\x0eother_editions\x18\xa0\x01 \x03(\tR\rotherEditions\x1a\x96\x01\n" +
+	"\x0eother_editions\x18\xa0\x01 \x03(\tR\rotherEditions\x12\"\n" +
+	"\fknows_realms\x18\x9c\x04 \x01(\bR\vknowsRealms\x1a\x96\x01\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2522,45 +2574,46 @@ var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	30, // 4: kestrel.v1.BackupRecord.expiry:type_name -> kestrel.v1.Expiry
 	7,  // 5: kestrel.v1.BackupSummary.homes:type_name -> kestrel.v1.BackupHome
 	31, // 6: kestrel.v1.BackupSummary.quotas:type_name -> kestrel.v1.Quota
-	6,  // 7: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
-	7,  // 8: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
-	24, // 9: kestrel.v1.BeginRestoreRequest.earlier_bytes:type_name -> kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
-	25, // 10: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
-	26, // 11: kestrel.v1.Intake.bytes:type_name -> kestrel.v1.Intake.BytesEntry
-	25, // 12: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
-	4,  // 13: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
-	7,  // 14: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
-	6,  // 15: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
-	20, // 16: kestrel.v1.RevertRequest.step:type_name -> kestrel.v1.RevertStep
-	0,  // 17: kestrel.v1.RevertStep.action:type_name -> kestrel.v1.RevertStep.Action
-	27, // 18: kestrel.v1.RevertStep.units:type_name -> kestrel.v1.RevertStep.Unit
-	28, // 19: kestrel.v1.Reversal.seen:type_name -> kestrel.v1.Reversal.Seen
-	29, // 20: kestrel.v1.Reversal.wanted:type_name -> kestrel.v1.Reversal.Wanted
-	23, // 21: kestrel.v1.RevertResponse.units:type_name -> kestrel.v1.Reverted
-	1,  // 22: kestrel.v1.Reverted.outcome:type_name -> kestrel.v1.Reverted.Outcome
-	21, // 23: kestrel.v1.RevertStep.Unit.records:type_name -> kestrel.v1.Reversal
-	30, // 24: kestrel.v1.Reversal.Wanted.expiry:type_name -> kestrel.v1.Expiry
-	2,  // 25: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
-	8,  // 26: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
-	10, // 27: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
-	12, // 28: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
-	14, // 29: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
-	15, // 30: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
-	17, // 31: kestrel.v1.Backup.PlanRevert:input_type -> kestrel.v1.PlanRevertRequest
-	19, // 32: kestrel.v1.Backup.Revert:input_type -> kestrel.v1.RevertRequest
-	3,  // 33: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
-	9,  // 34: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
-	11, // 35: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
-	13, // 36: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
-	9,  // 37: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
-	16, // 38: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
-	18, // 39: kestrel.v1.Backup.PlanRevert:output_type -> kestrel.v1.PlanRevertResponse
-	22, // 40: kestrel.v1.Backup.Revert:output_type -> kestrel.v1.RevertResponse
-	33, // [33:41] is the sub-list for method output_type
-	25, // [25:33] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 7: kestrel.v1.BackupSummary.left_out:type_name -> kestrel.v1.BackupHome
+	6,  // 8: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
+	7,  // 9: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
+	24, // 10: kestrel.v1.BeginRestoreRequest.earlier_bytes:type_name -> kestrel.v1.BeginRestoreRequest.EarlierBytesEntry
+	25, // 11: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
+	26, // 12: kestrel.v1.Intake.bytes:type_name -> kestrel.v1.Intake.BytesEntry
+	25, // 13: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
+	4,  // 14: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
+	7,  // 15: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
+	6,  // 16: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
+	20, // 17: kestrel.v1.RevertRequest.step:type_name -> kestrel.v1.RevertStep
+	0,  // 18: kestrel.v1.RevertStep.action:type_name -> kestrel.v1.RevertStep.Action
+	27, // 19: kestrel.v1.RevertStep.units:type_name -> kestrel.v1.RevertStep.Unit
+	28, // 20: kestrel.v1.Reversal.seen:type_name -> kestrel.v1.Reversal.Seen
+	29, // 21: kestrel.v1.Reversal.wanted:type_name -> kestrel.v1.Reversal.Wanted
+	23, // 22: kestrel.v1.RevertResponse.units:type_name -> kestrel.v1.Reverted
+	1,  // 23: kestrel.v1.Reverted.outcome:type_name -> kestrel.v1.Reverted.Outcome
+	21, // 24: kestrel.v1.RevertStep.Unit.records:type_name -> kestrel.v1.Reversal
+	30, // 25: kestrel.v1.Reversal.Wanted.expiry:type_name -> kestrel.v1.Expiry
+	2,  // 26: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
+	8,  // 27: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
+	10, // 28: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
+	12, // 29: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
+	14, // 30: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
+	15, // 31: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
+	17, // 32: kestrel.v1.Backup.PlanRevert:input_type -> kestrel.v1.PlanRevertRequest
+	19, // 33: kestrel.v1.Backup.Revert:input_type -> kestrel.v1.RevertRequest
+	3,  // 34: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
+	9,  // 35: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
+	11, // 36: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
+	13, // 37: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
+	9,  // 38: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
+	16, // 39: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
+	18, // 40: kestrel.v1.Backup.PlanRevert:output_type -> kestrel.v1.PlanRevertResponse
+	22, // 41: kestrel.v1.Backup.Revert:output_type -> kestrel.v1.RevertResponse
+	34, // [34:42] is the sub-list for method output_type
+	26, // [26:34] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_backup_proto_init() }
@@ -2570,12 +2623,14 @@ func file_kestrel_v1_backup_proto_init() {
 	}
 	file_kestrel_v1_admin_proto_init()
 	file_kestrel_v1_ownership_proto_init()
+	file_kestrel_v1_backup_proto_msgTypes[0].OneofWrappers = []any{}
 	file_kestrel_v1_backup_proto_msgTypes[1].OneofWrappers = []any{
 		(*BackupFrame_Page)(nil),
 		(*BackupFrame_Commit)(nil),
 		(*BackupFrame_Rewind)(nil),
 		(*BackupFrame_Summary)(nil),
 	}
+	file_kestrel_v1_backup_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -3984,7 +3984,9 @@ type FeedRequest struct {
 	ForBackup bool `protobuf:"varint,5,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
 	// Gives only OWNER and DELETE changes, also in the snapshot, and each as soon as it is known. A batch may then hold many.
 	// The cursor fits only such a feed. It needs format 8.
-	OwnersOnly    bool `protobuf:"varint,80,opt,name=owners_only,json=ownersOnly,proto3" json:"owners_only,omitempty"`
+	OwnersOnly bool `protobuf:"varint,80,opt,name=owners_only,json=ownersOnly,proto3" json:"owners_only,omitempty"`
+	// For a backup, as in ReadBackupRequest.
+	Realm         *string `protobuf:"bytes,540,opt,name=realm,proto3,oneof" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4061,6 +4063,13 @@ func (x *FeedRequest) GetOwnersOnly() bool {
 	return false
 }
 
+func (x *FeedRequest) GetRealm() string {
+	if x != nil && x.Realm != nil {
+		return *x.Realm
+	}
+	return ""
+}
+
 // FeedResponse may be larger than the largest batch, and so than gRPC's usual limit: accept 8 MiB.
 type FeedResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4132,7 +4141,9 @@ type FeedBatch struct {
 	// For a backup's CHANGES: the Unix time by the clock of the cell's leader. A relabelling has none, nor has a change from before format 8.
 	AtMs int64 `protobuf:"varint,20,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// Only in a backup's file of changes: the Unix time at which the command received it.
-	ReceivedMs    int64 `protobuf:"varint,21,opt,name=received_ms,json=receivedMs,proto3" json:"received_ms,omitempty"`
+	ReceivedMs int64 `protobuf:"varint,21,opt,name=received_ms,json=receivedMs,proto3" json:"received_ms,omitempty"`
+	// For a backup: the home's realm, with its region.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4265,6 +4276,13 @@ func (x *FeedBatch) GetReceivedMs() int64 {
 	return 0
 }
 
+func (x *FeedBatch) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
 // Heritage is what a restore needs to know of a record, beyond what its readers see. Both are as in BackupRecord.
 type Heritage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4366,8 +4384,10 @@ type LocateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Sites.
-	Leader        string   `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Voters        []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	Leader string   `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The realm in which the key's home stays, if any.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4421,6 +4441,13 @@ func (x *LocateResponse) GetVoters() []string {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *LocateResponse) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
 }
 
 type PeersRequest struct {
@@ -5309,7 +5336,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04Idle\x12\f\n" +
 	"\bNOT_IDLE\x10\x00\x12\v\n" +
 	"\aUNOWNED\x10\x01\x12\r\n" +
-	"\tUNWRITTEN\x10\x02\"\x9e\x02\n" +
+	"\tUNWRITTEN\x10\x02\"\xc4\x02\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12;\n" +
 	"\x06cursor\x18\x02 \x03(\v2#.kestrel.v1.FeedRequest.CursorEntryR\x06cursor\x12\x19\n" +
@@ -5318,12 +5345,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"for_backup\x18\x05 \x01(\bR\tforBackup\x12\x1f\n" +
 	"\vowners_only\x18P \x01(\bR\n" +
-	"ownersOnly\x1a9\n" +
+	"ownersOnly\x12\x1a\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tH\x00R\x05realm\x88\x01\x01\x1a9\n" +
 	"\vCursorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
+	"\x06_realm\"?\n" +
 	"\fFeedResponse\x12/\n" +
-	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\x91\x04\n" +
+	"\abatches\x18\x01 \x03(\v2\x15.kestrel.v1.FeedBatchR\abatches\"\xa8\x04\n" +
 	"\tFeedBatch\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.kestrel.v1.FeedBatch.KindR\x04kind\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1a\n" +
@@ -5342,7 +5371,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\tcaught_up\x18\f \x01(\bR\bcaughtUp\x12\x13\n" +
 	"\x05at_ms\x18\x14 \x01(\x03R\x04atMs\x12\x1f\n" +
 	"\vreceived_ms\x18\x15 \x01(\x03R\n" +
-	"receivedMs\"G\n" +
+	"receivedMs\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"G\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGES\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01\x12\n" +
@@ -5355,11 +5385,12 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
 	"\x03lot\x18\x02 \x01(\x06R\x03lot\"!\n" +
 	"\rLocateRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"T\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"k\n" +
 	"\x0eLocateResponse\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"\"\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"\"\n" +
 	"\fPeersRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\"Q\n" +
 	"\rPeersResponse\x12&\n" +
@@ -5609,6 +5640,7 @@ func file_kestrel_v1_ownership_proto_init() {
 	}
 	file_kestrel_v1_ownership_proto_msgTypes[40].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[41].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

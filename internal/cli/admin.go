@@ -237,19 +237,16 @@ func retireRegionCommand() *cobra.Command {
 }
 
 func addHomeCommand() *cobra.Command {
-	return changeCommand(&cobra.Command{
+	return homeCommand(&cobra.Command{
 		Use:   "add-home HOME REGION",
 		Short: "Create a home in a region",
 		Args:  cobra.ExactArgs(2),
-	}, func(ctx context.Context, c change, args []string) error {
-		return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
-			return c.admin.AddHome(ctx, &kestrelv1.AddHomeRequest{Home: args[0], Region: args[1]})
-		})
-	})
+	}, &kestrelv1.AddHomeRequest{})
 }
 
 func growCommand() *cobra.Command {
-	return changeCommand(&cobra.Command{
+	var ofRealm bool
+	command := changeCommand(&cobra.Command{
 		Use:   "grow REGION CELLS",
 		Short: "Add cells to a region until it has so many",
 		Args:  cobra.ExactArgs(2),
@@ -259,9 +256,11 @@ func growCommand() *cobra.Command {
 			return usagef("%q is not a number of cells", args[1])
 		}
 		return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
-			return c.admin.GrowRegion(ctx, &kestrelv1.GrowRegionRequest{Region: args[0], Cells: uint32(cells)})
+			return c.admin.GrowRegion(ctx, &kestrelv1.GrowRegionRequest{Region: args[0], Cells: uint32(cells), OfRealm: ofRealm})
 		})
 	})
+	command.Flags().BoolVar(&ofRealm, "of-realm", false, "count the cells of the region's realm, and not its others")
+	return command
 }
 
 func moveHomeCommand() *cobra.Command {

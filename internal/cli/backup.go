@@ -26,20 +26,25 @@ func init() { commands = append(commands, backupCommand) }
 func backupCommand() *cobra.Command {
 	request := &kestrelv1.ReadBackupRequest{}
 	var follow bool
+	var only scope
 	command := clientCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save every record of a running cluster in a new file",
 		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, c *connection, args []string) error {
+	}, func(ctx context.Context, c *connection, args []string) (err error) {
+		if request.Realm, err = only.chosen(c.command); err != nil {
+			return err
+		}
 		if follow {
 			spoolOutput(c.command)
-			return followBackup(ctx, c, args[0])
+			return followBackup(ctx, c, args[0], request.Realm)
 		}
 		return takeBackup(ctx, c, args[0], request, nil)
 	})
 	command.Flags().BoolVar(&request.Salvage, "salvage", false, "read a cell that has no majority from its best replica, which may lack acknowledged writes")
 	command.Flags().BoolVar(&follow, "follow", false, "go on until stopped, saving every change in FILE"+backupfile.ChangesSuffix+"; resume if that exists")
 	command.MarkFlagsMutuallyExclusive("salvage", "follow")
+	only.addFlags(command)
 	return command
 }
 
@@ -69,6 +74,9 @@ func saveBackup(ctx context.Context, c *connection, path string, request *kestre
 		defer time.AfterFunc(c.timeout+backupSilence, cancel).Stop()
 		frame, err := stream.Recv()
 		if summary = frame.GetSummary(); summary != nil {
+			if !sameScope(summary.Realm, request.Realm) {
+				return nil, errNoRealms
+			}
 			// Without it a restore could not tell a first restore from a lost ledger. The backup is worth having even so.
 			summary.WithLedger, summary.FinishedMs = true, time.Now().UnixMilli()+1
 			if err := backupfile.NoteBackup(ledgerBeside(path), backup.Generation(summary.Fence), summary); err != nil {

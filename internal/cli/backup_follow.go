@@ -19,13 +19,13 @@ import (
 const followRetry = time.Second
 
 // followBackup takes a backup unless it has been taken, and then saves every change beside it.
-func followBackup(ctx context.Context, c *connection, path string) error {
+func followBackup(ctx context.Context, c *connection, path string, realm *string) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := startFollowing(ctx, c, path); err != nil {
+		if err := startFollowing(ctx, c, path, realm); err != nil {
 			return err
 		}
 	}
-	source, err := sourceOf(path)
+	source, err := sourceOf(path, realm)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func followBackup(ctx context.Context, c *connection, path string) error {
 	defer status.stop()
 	return whileSaving(ctx, status.due, func() error { return status.after(changes.Sync) }, func(ctx context.Context) error {
 		for {
-			switch err := saveChanges(ctx, c, changes, cursor, status); {
+			switch err := saveChanges(c.Feed(ctx, "", cursor, backupFeed(realm)...), changes, cursor, status); {
 			case errors.Is(err, client.ErrCompacted):
 				return fmt.Errorf("%w. What has been saved can be restored; start a new backup", err)
 			case !errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrDenied):
@@ -54,18 +54,18 @@ func followBackup(ctx context.Context, c *connection, path string) error {
 }
 
 // startFollowing gets a cursor before it takes the backup, so that no change lies between the two.
-func startFollowing(ctx context.Context, c *connection, path string) error {
+func startFollowing(ctx context.Context, c *connection, path string, realm *string) error {
 	changes, err := backupfile.BeginChanges(path + backupfile.ChangesSuffix)
 	if err != nil {
 		return usagef("%w", err)
 	}
 	defer changes.Close()
-	cursor, err := startingCursor(c.Feed(ctx, "", nil, client.FromNow(), client.ForBackup(), client.EveryStatus()), time.Now().Add(c.timeout))
+	cursor, err := startingCursor(c.Feed(ctx, "", nil, backupFeed(realm, client.FromNow())...), time.Now().Add(c.timeout))
 	if err != nil {
 		return err
 	}
 	began := time.Now()
-	return takeBackup(ctx, c, path, &kestrelv1.ReadBackupRequest{WithChanges: true}, func(source uint64) error { return changes.Start(source, cursor, began) })
+	return takeBackup(ctx, c, path, &kestrelv1.ReadBackupRequest{WithChanges: true, Realm: realm}, func(source uint64) error { return changes.Start(source, cursor, began) })
 }
 
 // startingCursor reads a feed from now until its homes have positions, and drops its changes, which the backup will have.
@@ -92,16 +92,19 @@ func startingCursor(feed iter.Seq2[client.FeedBatch, error], giveUp time.Time) (
 	return cursor, nil
 }
 
-func sourceOf(path string) (uint64, error) {
+func sourceOf(path string, realm *string) (uint64, error) {
 	file, err := openBackup(path)
 	if err != nil {
 		return 0, err
 	}
+	if !sameScope(file.Summary.Realm, realm) {
+		return 0, errors.Join(usagef("%s was taken with another --realm or --without-realms: resume it as it was begun", path), file.Close())
+	}
 	return file.Source, file.Close()
 }
 
-func saveChanges(ctx context.Context, c *connection, changes *backupfile.Changes, cursor client.Cursor, status *savedStatus) error {
-	for batch, err := range c.Feed(ctx, "", cursor, client.ForBackup(), client.EveryStatus()) {
+func saveChanges(feed iter.Seq2[client.FeedBatch, error], changes *backupfile.Changes, cursor client.Cursor, status *savedStatus) error {
+	for batch, err := range feed {
 		if err != nil {
 			return err
 		}

@@ -30,6 +30,7 @@ func devCommand() *cobra.Command {
 		regions, sites int
 		spec           launch.Spec
 		settings       topology.Settings
+		realms         []string
 	)
 	command := &cobra.Command{
 		Use:   "dev",
@@ -44,6 +45,9 @@ Run again with the same directory, it restarts the same cluster with its data.`,
 			}
 			if err := settings.CheckSpread(); err != nil {
 				return codedError{exitUsage, err}
+			}
+			if spec.Realms, err = devRealms(realms, regions); err != nil {
+				return err
 			}
 			spec.Customize = func(fleet *topology.Topology) { fleet.Settings.VoterSpread = settings.VoterSpread }
 			spec.Sites = slices.Repeat([]int{sites}, regions)
@@ -68,6 +72,7 @@ Run again with the same directory, it restarts the same cluster with its data.`,
 	command.Flags().IntVar(&sites, "sites", 3, "the number of sites in each region")
 	command.Flags().StringVar(&spec.Dir, "dir", "kestrel-dev", "the `directory` for configuration, data and logs")
 	command.Flags().StringVar(&settings.VoterSpread, "voter-spread", "", "a new cluster's voters in each region, such as 2-2-1 (default: 2-2-2 where that fits)")
+	command.Flags().StringSliceVar(&realms, "realms", nil, "the `realms` of a new cluster's first regions, such as eu,eu,eu,us")
 	command.Flags().BoolVar(&spec.ClientTLS, "tls", false, "make a new cluster's clients present certificates, as in production")
 	return command
 }

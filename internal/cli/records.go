@@ -154,7 +154,10 @@ func locateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return c.print(map[string]any{"cell": at.Cell, "leader": at.Leader, "voters": at.Voters},
-			"cell=%s leader=%s voters=%s", at.Cell, at.Leader, strings.Join(at.Voters, ","))
+		fields, line := map[string]any{"cell": at.Cell, "leader": at.Leader, "voters": at.Voters}, fmt.Sprintf("cell=%s leader=%s voters=%s", at.Cell, at.Leader, strings.Join(at.Voters, ","))
+		if at.Realm != "" {
+			fields["realm"], line = at.Realm, line+" realm="+at.Realm
+		}
+		return c.print(fields, "%s", line)
 	})
 }

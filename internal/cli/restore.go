@@ -32,12 +32,14 @@ type restoreOptions struct {
 	withoutChanges bool
 	partialChanges bool
 	skipSpaceCheck bool
+	// leftOut has the homes that a backup of one realm, or of none, only names.
+	leftOut map[string]bool
 }
 
 // choose divides homes into those to restore and the others.
 func (o *restoreOptions) choose(homes []*kestrelv1.BackupHome) (chosen, others []*kestrelv1.BackupHome) {
 	for _, home := range homes {
-		if len(o.homes) == 0 || slices.Contains(o.homes, home.Name) {
+		if len(o.homes) == 0 && !o.leftOut[home.Name] || slices.Contains(o.homes, home.Name) {
 			chosen = append(chosen, home)
 		} else {
 			others = append(others, home)
@@ -91,6 +93,11 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 		}
 	}
 	all := proto.CloneOf(summary)
+	options.leftOut = map[string]bool{}
+	for _, home := range summary.LeftOut {
+		all.Homes, options.leftOut[home.Name] = append(all.Homes, home), true
+	}
+	whole := len(options.homes) == 0 && summary.GetRealm() == ""
 	summary.Homes, _ = options.choose(summary.Homes)
 	server := kestrelv1.NewBackupClient(c.Conn())
 	begin := func(ctx context.Context) (*kestrelv1.Intake, error) {
@@ -100,7 +107,7 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 			part.Homes, leftOut = options.choose(part.Homes)
 			before, err = server.BeginRestore(ctx, &kestrelv1.BeginRestoreRequest{
 				Source: file.Source, Summary: part, LeftOut: leftOut, Generation: options.generation, Region: options.region,
-				DryRun: options.dryRun, Whole: last && len(options.homes) == 0, More: !last, EarlierBytes: before.GetBytes(),
+				DryRun: options.dryRun, Whole: last && whole, More: !last, EarlierBytes: before.GetBytes(),
 			})
 			return before, err
 		})
@@ -114,6 +121,9 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	}
 	if !intake.KnowsEditions && slices.ContainsFunc(summary.Homes, func(home *kestrelv1.BackupHome) bool { return home.Edition > 0 }) {
 		return usagef("the node is of an earlier release: restore a followed backup through an upgraded node, or with that release's command")
+	}
+	if !intake.KnowsRealms && slices.ContainsFunc(all.Homes, func(home *kestrelv1.BackupHome) bool { return home.Realm != "" }) {
+		return errNoRealms
 	}
 	if intake.AddedHomes > intake.RoomForHomes {
 		return usagef("the backup adds %s, and the cluster has room for %d", overview.Count(int(intake.AddedHomes), "home"), intake.RoomForHomes)
@@ -148,7 +158,7 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	options.dryRun = false
 	entered := intake.Resumed
 	next := ""
-	if len(options.homes) == 0 {
+	if whole {
 		next = ". Searches are flagged until the agents report again and you run 'kestrel report --forget-silent --all-sites'"
 	}
 	var refusal error

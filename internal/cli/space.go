@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -15,17 +14,11 @@ import (
 func init() { commands = append(commands, keyCommand) }
 
 func addSpaceCommand() *cobra.Command {
-	return changeCommand(&cobra.Command{
+	return homeCommand(&cobra.Command{
 		Use:   "add-space SPACE [REGION]",
 		Short: "Create a key space, in which any site finds a record by its ID",
 		Args:  cobra.RangeArgs(1, 2),
-	}, func(ctx context.Context, c change, args []string) error {
-		request := &kestrelv1.AddHomeRequest{Home: args[0], Space: true}
-		if len(args) > 1 {
-			request.Region = args[1]
-		}
-		return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.AddHome(ctx, request) })
-	})
+	}, &kestrelv1.AddHomeRequest{Space: true})
 }
 
 func keyCommand() *cobra.Command {

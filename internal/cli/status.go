@@ -131,6 +131,7 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 			overview.CountSites(region, kestrelv1.SiteStatus_UP), overview.CountSites(region, kestrelv1.SiteStatus_SILENT), region.Quorum, state, region.HeirsDetail)
 	}
 	writeForecasts(table, status.Regions)
+	writeRealms(table, status.Realms)
 	writePools(table, status.Pools)
 	writeQuotas(table, status.Quotas)
 	writeGroups(table, status.Groups, only, all)

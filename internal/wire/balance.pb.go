@@ -272,7 +272,9 @@ type PoolAnswer_Member struct {
 	Arriving uint32 `protobuf:"varint,10,opt,name=arriving,proto3" json:"arriving,omitempty"`
 	Draining bool   `protobuf:"varint,11,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The replica does not hear it well enough for it to inherit.
-	Unfit         bool `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit bool `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// As in Controller.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,14 +393,23 @@ func (x *PoolAnswer_Member) GetUnfit() bool {
 	return false
 }
 
+func (x *PoolAnswer_Member) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
 // Lot is a record or a bundle that may be moved.
 type PoolAnswer_Lot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The fence and the position are those of the first.
-	Keys          []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Fence         uint64   `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	Position      uint64   `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Inherited     bool     `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Keys      []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Fence     uint64   `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Position  uint64   `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Inherited bool     `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// That of the cell. Only a member in it can be given the lot.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +470,13 @@ func (x *PoolAnswer_Lot) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *PoolAnswer_Lot) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
 }
 
 type PoolAnswer_Page struct {
@@ -586,13 +604,13 @@ const file_wire_balance_proto_rawDesc = "" +
 	"\x06Source\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\rR\arecords\"\xb6\x05\n" +
+	"\arecords\x18\x03 \x01(\rR\arecords\"\xe5\x05\n" +
 	"\n" +
 	"PoolAnswer\x129\n" +
 	"\amembers\x18\x01 \x03(\v2\x1f.kestrel.wire.PoolAnswer.MemberR\amembers\x123\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1d.kestrel.wire.PoolAnswer.PageR\x05pages\x12\x12\n" +
 	"\x04busy\x18\x03 \x01(\bR\x04busy\x12!\n" +
-	"\ffailing_over\x18\x04 \x01(\bR\vfailingOver\x1a\xb9\x02\n" +
+	"\ffailing_over\x18\x04 \x01(\bR\vfailingOver\x1a\xd0\x02\n" +
 	"\x06Member\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -606,12 +624,14 @@ const file_wire_balance_proto_rawDesc = "" +
 	"\barriving\x18\n" +
 	" \x01(\rR\barriving\x12\x1a\n" +
 	"\bdraining\x18\v \x01(\bR\bdraining\x12\x14\n" +
-	"\x05unfit\x18\f \x01(\bR\x05unfit\x1ai\n" +
+	"\x05unfit\x18\f \x01(\bR\x05unfit\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\x1a\x80\x01\n" +
 	"\x03Lot\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tinherited\x18\x04 \x01(\bR\tinherited\x1aZ\n" +
+	"\tinherited\x18\x04 \x01(\bR\tinherited\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\x1aZ\n" +
 	"\x04Page\x120\n" +
 	"\x04lots\x18\x01 \x03(\v2\x1c.kestrel.wire.PoolAnswer.LotR\x04lots\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\x04H\x00R\x04next\x88\x01\x01B\a\n" +

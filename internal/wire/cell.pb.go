@@ -387,8 +387,10 @@ type Command struct {
 	// Standbys that need no such page, since they inherit last in any case. They are in order.
 	LastHeirs []uint64 `protobuf:"fixed64,130,rep,packed,name=last_heirs,json=lastHeirs,proto3" json:"last_heirs,omitempty"`
 	// Ends the loans up to this number, whose revert has fallen silent.
-	EndLoans      uint64        `protobuf:"varint,400,opt,name=end_loans,json=endLoans,proto3" json:"end_loans,omitempty"`
-	Idle          []*IdleRecord `protobuf:"bytes,401,rep,name=idle,proto3" json:"idle,omitempty"`
+	EndLoans uint64        `protobuf:"varint,400,opt,name=end_loans,json=endLoans,proto3" json:"end_loans,omitempty"`
+	Idle     []*IdleRecord `protobuf:"bytes,401,rep,name=idle,proto3" json:"idle,omitempty"`
+	// Only in the first command of a realm's cell. From format 8.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *Command) GetIdle() []*IdleRecord {
 		return x.Idle
 	}
 	return nil
+}
+
+func (x *Command) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
 }
 
 type Operation struct {
@@ -1116,7 +1125,9 @@ type Controller struct {
 	// The topology gives the session's site another address, so `own_address` may be an alias such as the loopback's.
 	AddressUnlisted bool `protobuf:"varint,10,opt,name=address_unlisted,json=addressUnlisted,proto3" json:"address_unlisted,omitempty"`
 	// As in OpenSessionRequest. From format 8.
-	Address       string `protobuf:"bytes,80,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,80,opt,name=address,proto3" json:"address,omitempty"`
+	// The realm in which both the controller and its session's node are. It changes with the topology. From format 8.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1235,13 @@ func (x *Controller) GetAddressUnlisted() bool {
 func (x *Controller) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *Controller) GetRealm() string {
+	if x != nil {
+		return x.Realm
 	}
 	return ""
 }
@@ -6708,7 +6726,9 @@ type SavedCell struct {
 	// Those of off_duty that went off it by their retirement, since format 7.
 	Retiring []string `protobuf:"bytes,171,rep,name=retiring,proto3" json:"retiring,omitempty"`
 	// The sessions that have ended since format 7 and whose records are yet to be passed on, by attachment. Their controllers have only a name, a site and an address.
-	EndedOwners   []*Claim `protobuf:"bytes,300,rep,name=ended_owners,json=endedOwners,proto3" json:"ended_owners,omitempty"`
+	EndedOwners []*Claim `protobuf:"bytes,300,rep,name=ended_owners,json=endedOwners,proto3" json:"ended_owners,omitempty"`
+	// The realm whose homes the cell keeps.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6895,6 +6915,13 @@ func (x *SavedCell) GetEndedOwners() []*Claim {
 		return x.EndedOwners
 	}
 	return nil
+}
+
+func (x *SavedCell) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -7650,7 +7677,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/balance.proto\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\x1a\x11wire/expiry.proto\x1a\x11wire/revert.proto\"\x95\x04\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/balance.proto\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\x1a\x11wire/expiry.proto\x1a\x11wire/revert.proto\"\xac\x04\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -7666,7 +7693,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"last_heirs\x18\x82\x01 \x03(\x06R\tlastHeirs\x12\x1c\n" +
 	"\tend_loans\x18\x90\x03 \x01(\x04R\bendLoans\x12-\n" +
-	"\x04idle\x18\x91\x03 \x03(\v2\x18.kestrel.wire.IdleRecordR\x04idleJ\x04\b\t\x10\n" +
+	"\x04idle\x18\x91\x03 \x03(\v2\x18.kestrel.wire.IdleRecordR\x04idle\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realmJ\x04\b\t\x10\n" +
 	"\"\xfa\b\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -7715,7 +7743,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"negotiable\x18\t \x01(\bR\n" +
 	"negotiable\x12-\n" +
 	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiryB\x13\n" +
-	"\x11_expected_version\"\xb4\x02\n" +
+	"\x11_expected_version\"\xcb\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -7730,7 +7758,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bdeclines\x18\t \x01(\bR\bdeclines\x12)\n" +
 	"\x10address_unlisted\x18\n" +
 	" \x01(\bR\x0faddressUnlisted\x12\x18\n" +
-	"\aaddress\x18P \x01(\tR\aaddress\"\xb0\x04\n" +
+	"\aaddress\x18P \x01(\tR\aaddress\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"\xb0\x04\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -8391,7 +8420,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tcancelled\x18\x96\x01 \x03(\x06R\tcancelled\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x82\x06\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x99\x06\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -8417,7 +8446,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x12\x11\n" +
 	"\x03era\x18\xa2\x02 \x01(\x04R\x03era\x12\x1b\n" +
 	"\bretiring\x18\xab\x01 \x03(\tR\bretiring\x127\n" +
-	"\fended_owners\x18\xac\x02 \x03(\v2\x13.kestrel.wire.ClaimR\vendedOwners\"Z\n" +
+	"\fended_owners\x18\xac\x02 \x03(\v2\x13.kestrel.wire.ClaimR\vendedOwners\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

@@ -71,7 +71,7 @@ func (x SiteEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteEntry_State.Descriptor instead.
 func (SiteEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type RegionEntry_State int32
@@ -120,7 +120,7 @@ func (x RegionEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionEntry_State.Descriptor instead.
 func (RegionEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type ChangeResult_Code int32
@@ -170,7 +170,7 @@ func (x ChangeResult_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeResult_Code.Descriptor instead.
 func (ChangeResult_Code) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Map is the whole state of the root quorum or of a region quorum.
@@ -219,9 +219,11 @@ type Map struct {
 	// In the root's map of a cluster that 0.6.0 or later has founded: one for each first group but the root.
 	Charters []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	// In the root's map: the replica.Format that the fleet has turned on. Zero stands for that of release 0.6.0.
-	Format        uint32 `protobuf:"varint,120,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Format uint32 `protobuf:"varint,120,opt,name=format,proto3" json:"format,omitempty"`
+	// In a region's map: it has at least so many cells of its realm.
+	LeastRealmCells uint32 `protobuf:"varint,540,opt,name=least_realm_cells,json=leastRealmCells,proto3" json:"least_realm_cells,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -408,6 +410,13 @@ func (x *Map) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Map) GetLeastRealmCells() uint32 {
+	if x != nil {
+		return x.LeastRealmCells
+	}
+	return 0
+}
+
 // Charter names the disks on which one of a cluster's first groups is founded. It is written once.
 type Charter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -537,6 +546,8 @@ type RetiredCell struct {
 	Forwards []*HomeEntry `protobuf:"bytes,10,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	// The revision of the saved copy of each of homes. Releases before 0.6.0 left none.
 	HomeRevisions []uint64 `protobuf:"varint,13,rep,packed,name=home_revisions,json=homeRevisions,proto3" json:"home_revisions,omitempty"`
+	// The cells that take the homes of realms, which the target cannot.
+	RealmTargets  []*RealmTarget `protobuf:"bytes,540,rep,name=realm_targets,json=realmTargets,proto3" json:"realm_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +659,65 @@ func (x *RetiredCell) GetHomeRevisions() []uint64 {
 	return nil
 }
 
+func (x *RetiredCell) GetRealmTargets() []*RealmTarget {
+	if x != nil {
+		return x.RealmTargets
+	}
+	return nil
+}
+
+type RealmTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	Cell          uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RealmTarget) Reset() {
+	*x = RealmTarget{}
+	mi := &file_wire_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RealmTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RealmTarget) ProtoMessage() {}
+
+func (x *RealmTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RealmTarget.ProtoReflect.Descriptor instead.
+func (*RealmTarget) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RealmTarget) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *RealmTarget) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type Quorum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -662,14 +732,16 @@ type Quorum struct {
 	// The voters may still found the group. It is given nothing to keep until this is cleared, once all its desired voters can vote.
 	Creating bool `protobuf:"varint,5,opt,name=creating,proto3" json:"creating,omitempty"`
 	// The first map of a region quorum that is being created.
-	Founding      *Map `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding *Map `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
+	// Of a cell that keeps a realm's homes, and no others. It is set when the cell is created, and never changes. From format 8.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quorum) Reset() {
 	*x = Quorum{}
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +753,7 @@ func (x *Quorum) String() string {
 func (*Quorum) ProtoMessage() {}
 
 func (x *Quorum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +766,7 @@ func (x *Quorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quorum.ProtoReflect.Descriptor instead.
 func (*Quorum) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Quorum) GetGroup() uint64 {
@@ -753,19 +825,28 @@ func (x *Quorum) GetFounding() *Map {
 	return nil
 }
 
+func (x *Quorum) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
 type HomeEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Rises with each move. Of two entries for a home, in any maps, the higher epoch is right.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// In the root's map: the realm in which the home stays. It is set when the home is created, and never changes. From format 8.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HomeEntry) Reset() {
 	*x = HomeEntry{}
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +858,7 @@ func (x *HomeEntry) String() string {
 func (*HomeEntry) ProtoMessage() {}
 
 func (x *HomeEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +871,7 @@ func (x *HomeEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeEntry.ProtoReflect.Descriptor instead.
 func (*HomeEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HomeEntry) GetName() string {
@@ -814,6 +895,13 @@ func (x *HomeEntry) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *HomeEntry) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
 type SiteEntry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -834,7 +922,7 @@ type SiteEntry struct {
 
 func (x *SiteEntry) Reset() {
 	*x = SiteEntry{}
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +934,7 @@ func (x *SiteEntry) String() string {
 func (*SiteEntry) ProtoMessage() {}
 
 func (x *SiteEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +947,7 @@ func (x *SiteEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteEntry.ProtoReflect.Descriptor instead.
 func (*SiteEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteEntry) GetName() string {
@@ -934,14 +1022,16 @@ type RegionEntry struct {
 	RoundTrips []*RegionEntry_RoundTrip `protobuf:"bytes,3,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	State      RegionEntry_State        `protobuf:"varint,4,opt,name=state,proto3,enum=kestrel.wire.RegionEntry_State" json:"state,omitempty"`
 	// The quorum of the region that adopts the cells of a retiring one.
-	Successor     uint64 `protobuf:"varint,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor uint64 `protobuf:"varint,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	// From format 8.
+	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionEntry) Reset() {
 	*x = RegionEntry{}
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1043,7 @@ func (x *RegionEntry) String() string {
 func (*RegionEntry) ProtoMessage() {}
 
 func (x *RegionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1056,7 @@ func (x *RegionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry.ProtoReflect.Descriptor instead.
 func (*RegionEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegionEntry) GetGroup() uint64 {
@@ -1004,6 +1094,13 @@ func (x *RegionEntry) GetSuccessor() uint64 {
 	return 0
 }
 
+func (x *RegionEntry) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
 type PlacementSettings struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SitesPerCell uint32                 `protobuf:"varint,1,opt,name=sites_per_cell,json=sitesPerCell,proto3" json:"sites_per_cell,omitempty"`
@@ -1018,7 +1115,7 @@ type PlacementSettings struct {
 
 func (x *PlacementSettings) Reset() {
 	*x = PlacementSettings{}
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1127,7 @@ func (x *PlacementSettings) String() string {
 func (*PlacementSettings) ProtoMessage() {}
 
 func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1140,7 @@ func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementSettings.ProtoReflect.Descriptor instead.
 func (*PlacementSettings) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlacementSettings) GetSitesPerCell() uint32 {
@@ -1109,14 +1206,16 @@ type Change struct {
 	Quotas   *Quotas    `protobuf:"bytes,140,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Charters []*Charter `protobuf:"bytes,50,rep,name=charters,proto3" json:"charters,omitempty"`
 	// Never lowers the map's.
-	Format        uint32 `protobuf:"varint,120,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Format uint32 `protobuf:"varint,120,opt,name=format,proto3" json:"format,omitempty"`
+	// Never lowers the map's.
+	LeastRealmCells uint32 `protobuf:"varint,540,opt,name=least_realm_cells,json=leastRealmCells,proto3" json:"least_realm_cells,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1227,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1240,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Change) GetVersion() uint64 {
@@ -1305,6 +1404,13 @@ func (x *Change) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Change) GetLeastRealmCells() uint32 {
+	if x != nil {
+		return x.LeastRealmCells
+	}
+	return 0
+}
+
 type ChangeResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ChangeResult_Code      `protobuf:"varint,1,opt,name=code,proto3,enum=kestrel.wire.ChangeResult_Code" json:"code,omitempty"`
@@ -1315,7 +1421,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1433,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1446,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeResult) GetCode() ChangeResult_Code {
@@ -1372,7 +1478,7 @@ type SavedMaps struct {
 
 func (x *SavedMaps) Reset() {
 	*x = SavedMaps{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1490,7 @@ func (x *SavedMaps) String() string {
 func (*SavedMaps) ProtoMessage() {}
 
 func (x *SavedMaps) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1503,7 @@ func (x *SavedMaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMaps.ProtoReflect.Descriptor instead.
 func (*SavedMaps) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedMaps) GetFormat() uint32 {
@@ -1447,7 +1553,7 @@ type MapPatch struct {
 
 func (x *MapPatch) Reset() {
 	*x = MapPatch{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1565,7 @@ func (x *MapPatch) String() string {
 func (*MapPatch) ProtoMessage() {}
 
 func (x *MapPatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1578,7 @@ func (x *MapPatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapPatch.ProtoReflect.Descriptor instead.
 func (*MapPatch) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MapPatch) GetBase() uint64 {
@@ -1562,7 +1668,7 @@ type DirectoryMessage struct {
 
 func (x *DirectoryMessage) Reset() {
 	*x = DirectoryMessage{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1680,7 @@ func (x *DirectoryMessage) String() string {
 func (*DirectoryMessage) ProtoMessage() {}
 
 func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1693,7 @@ func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMessage.ProtoReflect.Descriptor instead.
 func (*DirectoryMessage) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{13}
+	return file_wire_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirectoryMessage) GetVersions() map[uint64]uint64 {
@@ -1744,7 +1850,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1862,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
+	mi := &file_wire_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1875,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{14}
+	return file_wire_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1868,7 +1974,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1986,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1999,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{15}
+	return file_wire_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Staging) GetId() uint64 {
@@ -1956,7 +2062,7 @@ type FounderDisk struct {
 
 func (x *FounderDisk) Reset() {
 	*x = FounderDisk{}
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2074,7 @@ func (x *FounderDisk) String() string {
 func (*FounderDisk) ProtoMessage() {}
 
 func (x *FounderDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[16]
+	mi := &file_wire_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2087,7 @@ func (x *FounderDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FounderDisk.ProtoReflect.Descriptor instead.
 func (*FounderDisk) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{16}
+	return file_wire_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FounderDisk) GetSite() string {
@@ -2030,7 +2136,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2148,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2161,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{17}
+	return file_wire_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Echo) GetId() uint64 {
@@ -2189,7 +2295,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_wire_directory_proto_msgTypes[18]
+	mi := &file_wire_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2307,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[18]
+	mi := &file_wire_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2320,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{18}
+	return file_wire_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Meters) GetMachine() uint64 {
@@ -2309,7 +2415,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_wire_directory_proto_msgTypes[19]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2427,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[19]
+	mi := &file_wire_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2440,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{19}
+	return file_wire_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Survey) GetSites() []*Survey_Site {
@@ -2403,7 +2509,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[20]
+	mi := &file_wire_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2521,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[20]
+	mi := &file_wire_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2534,7 @@ func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry_RoundTrip.ProtoReflect.Descriptor instead.
 func (*RegionEntry_RoundTrip) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *RegionEntry_RoundTrip) GetRegion() string {
@@ -2456,7 +2562,7 @@ type MapPatch_List struct {
 
 func (x *MapPatch_List) Reset() {
 	*x = MapPatch_List{}
-	mi := &file_wire_directory_proto_msgTypes[21]
+	mi := &file_wire_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2574,7 @@ func (x *MapPatch_List) String() string {
 func (*MapPatch_List) ProtoMessage() {}
 
 func (x *MapPatch_List) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[21]
+	mi := &file_wire_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2587,7 @@ func (x *MapPatch_List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapPatch_List.ProtoReflect.Descriptor instead.
 func (*MapPatch_List) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *MapPatch_List) GetLength() uint32 {
@@ -2514,7 +2620,7 @@ type Echo_Room struct {
 
 func (x *Echo_Room) Reset() {
 	*x = Echo_Room{}
-	mi := &file_wire_directory_proto_msgTypes[24]
+	mi := &file_wire_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2632,7 @@ func (x *Echo_Room) String() string {
 func (*Echo_Room) ProtoMessage() {}
 
 func (x *Echo_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[24]
+	mi := &file_wire_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2645,7 @@ func (x *Echo_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo_Room.ProtoReflect.Descriptor instead.
 func (*Echo_Room) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{17, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Echo_Room) GetFree() int64 {
@@ -2601,7 +2707,7 @@ type Survey_Site struct {
 
 func (x *Survey_Site) Reset() {
 	*x = Survey_Site{}
-	mi := &file_wire_directory_proto_msgTypes[25]
+	mi := &file_wire_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2719,7 @@ func (x *Survey_Site) String() string {
 func (*Survey_Site) ProtoMessage() {}
 
 func (x *Survey_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[25]
+	mi := &file_wire_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2732,7 @@ func (x *Survey_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey_Site.ProtoReflect.Descriptor instead.
 func (*Survey_Site) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{19, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Survey_Site) GetName() string {
@@ -2728,7 +2834,7 @@ type Survey_Cell struct {
 
 func (x *Survey_Cell) Reset() {
 	*x = Survey_Cell{}
-	mi := &file_wire_directory_proto_msgTypes[26]
+	mi := &file_wire_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2846,7 @@ func (x *Survey_Cell) String() string {
 func (*Survey_Cell) ProtoMessage() {}
 
 func (x *Survey_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[26]
+	mi := &file_wire_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2859,7 @@ func (x *Survey_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey_Cell.ProtoReflect.Descriptor instead.
 func (*Survey_Cell) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{19, 1}
+	return file_wire_directory_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *Survey_Cell) GetGroup() uint64 {
@@ -2795,7 +2901,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\x1a\x10wire/quota.proto\"\xe7\x06\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\x1a\x10wire/quota.proto\"\x94\a\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -2820,14 +2926,15 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x121\n" +
 	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bcharters\x12\x16\n" +
-	"\x06format\x18x \x01(\rR\x06formatJ\x04\b)\x10*\"5\n" +
+	"\x06format\x18x \x01(\rR\x06format\x12+\n" +
+	"\x11least_realm_cells\x18\x9c\x04 \x01(\rR\x0fleastRealmCellsJ\x04\b)\x10*\"5\n" +
 	"\aCharter\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05disks\x18\x02 \x03(\x06R\x05disks\"<\n" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf6\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb7\x03\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -2842,7 +2949,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"homeEpochs\x123\n" +
 	"\bforwards\x18\n" +
 	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\x12%\n" +
-	"\x0ehome_revisions\x18\r \x03(\x04R\rhomeRevisionsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\x96\x02\n" +
+	"\x0ehome_revisions\x18\r \x03(\x04R\rhomeRevisions\x12?\n" +
+	"\rrealm_targets\x18\x9c\x04 \x03(\v2\x19.kestrel.wire.RealmTargetR\frealmTargetsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"7\n" +
+	"\vRealmTarget\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\"\xad\x02\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -2851,11 +2962,13 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18[ \x01(\x04R\x0ecommittedIndex\x12\x18\n" +
 	"\adesired\x18\x04 \x03(\tR\adesired\x12\x1a\n" +
 	"\bcreating\x18\x05 \x01(\bR\bcreating\x12-\n" +
-	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfoundingJ\x04\b\a\x10\b\"K\n" +
+	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfounding\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realmJ\x04\b\a\x10\b\"b\n" +
 	"\tHomeEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc5\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"\xc5\x02\n" +
 	"\tSiteEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x1b\n" +
@@ -2872,14 +2985,15 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
 	"\aDRAINED\x10\x01\x12\f\n" +
-	"\bRETIRING\x10\x02\"\xc9\x02\n" +
+	"\bRETIRING\x10\x02\"\xe0\x02\n" +
 	"\vRegionEntry\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12D\n" +
 	"\vround_trips\x18\x03 \x03(\v2#.kestrel.wire.RegionEntry.RoundTripR\n" +
 	"roundTrips\x125\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x1f.kestrel.wire.RegionEntry.StateR\x05state\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\x04R\tsuccessor\x1aE\n" +
+	"\tsuccessor\x18\x05 \x01(\x04R\tsuccessor\x12\x15\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\x1aE\n" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\".\n" +
@@ -2892,7 +3006,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
 	"\arevised\x18\x03 \x01(\bR\arevised\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\"\x94\a\n" +
+	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\"\xc1\a\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -2919,7 +3033,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0flists_all_cells\x18= \x01(\bR\rlistsAllCells\x12-\n" +
 	"\x06quotas\x18\x8c\x01 \x01(\v2\x14.kestrel.wire.QuotasR\x06quotas\x121\n" +
 	"\bcharters\x182 \x03(\v2\x15.kestrel.wire.CharterR\bcharters\x12\x16\n" +
-	"\x06format\x18x \x01(\rR\x06formatJ\x04\b)\x10*\"\x88\x01\n" +
+	"\x06format\x18x \x01(\rR\x06format\x12+\n" +
+	"\x11least_realm_cells\x18\x9c\x04 \x01(\rR\x0fleastRealmCellsJ\x04\b)\x10*\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
@@ -3074,7 +3189,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -3083,87 +3198,89 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Charter)(nil),               // 4: kestrel.wire.Charter
 	(*MapVersion)(nil),            // 5: kestrel.wire.MapVersion
 	(*RetiredCell)(nil),           // 6: kestrel.wire.RetiredCell
-	(*Quorum)(nil),                // 7: kestrel.wire.Quorum
-	(*HomeEntry)(nil),             // 8: kestrel.wire.HomeEntry
-	(*SiteEntry)(nil),             // 9: kestrel.wire.SiteEntry
-	(*RegionEntry)(nil),           // 10: kestrel.wire.RegionEntry
-	(*PlacementSettings)(nil),     // 11: kestrel.wire.PlacementSettings
-	(*Change)(nil),                // 12: kestrel.wire.Change
-	(*ChangeResult)(nil),          // 13: kestrel.wire.ChangeResult
-	(*SavedMaps)(nil),             // 14: kestrel.wire.SavedMaps
-	(*MapPatch)(nil),              // 15: kestrel.wire.MapPatch
-	(*DirectoryMessage)(nil),      // 16: kestrel.wire.DirectoryMessage
-	(*Probe)(nil),                 // 17: kestrel.wire.Probe
-	(*Staging)(nil),               // 18: kestrel.wire.Staging
-	(*FounderDisk)(nil),           // 19: kestrel.wire.FounderDisk
-	(*Echo)(nil),                  // 20: kestrel.wire.Echo
-	(*Meters)(nil),                // 21: kestrel.wire.Meters
-	(*Survey)(nil),                // 22: kestrel.wire.Survey
-	(*RegionEntry_RoundTrip)(nil), // 23: kestrel.wire.RegionEntry.RoundTrip
-	(*MapPatch_List)(nil),         // 24: kestrel.wire.MapPatch.List
-	nil,                           // 25: kestrel.wire.DirectoryMessage.VersionsEntry
-	nil,                           // 26: kestrel.wire.DirectoryMessage.BasesEntry
-	(*Echo_Room)(nil),             // 27: kestrel.wire.Echo.Room
-	(*Survey_Site)(nil),           // 28: kestrel.wire.Survey.Site
-	(*Survey_Cell)(nil),           // 29: kestrel.wire.Survey.Cell
-	(*Quotas)(nil),                // 30: kestrel.wire.Quotas
-	(*ReplicaStatus)(nil),         // 31: kestrel.wire.ReplicaStatus
+	(*RealmTarget)(nil),           // 7: kestrel.wire.RealmTarget
+	(*Quorum)(nil),                // 8: kestrel.wire.Quorum
+	(*HomeEntry)(nil),             // 9: kestrel.wire.HomeEntry
+	(*SiteEntry)(nil),             // 10: kestrel.wire.SiteEntry
+	(*RegionEntry)(nil),           // 11: kestrel.wire.RegionEntry
+	(*PlacementSettings)(nil),     // 12: kestrel.wire.PlacementSettings
+	(*Change)(nil),                // 13: kestrel.wire.Change
+	(*ChangeResult)(nil),          // 14: kestrel.wire.ChangeResult
+	(*SavedMaps)(nil),             // 15: kestrel.wire.SavedMaps
+	(*MapPatch)(nil),              // 16: kestrel.wire.MapPatch
+	(*DirectoryMessage)(nil),      // 17: kestrel.wire.DirectoryMessage
+	(*Probe)(nil),                 // 18: kestrel.wire.Probe
+	(*Staging)(nil),               // 19: kestrel.wire.Staging
+	(*FounderDisk)(nil),           // 20: kestrel.wire.FounderDisk
+	(*Echo)(nil),                  // 21: kestrel.wire.Echo
+	(*Meters)(nil),                // 22: kestrel.wire.Meters
+	(*Survey)(nil),                // 23: kestrel.wire.Survey
+	(*RegionEntry_RoundTrip)(nil), // 24: kestrel.wire.RegionEntry.RoundTrip
+	(*MapPatch_List)(nil),         // 25: kestrel.wire.MapPatch.List
+	nil,                           // 26: kestrel.wire.DirectoryMessage.VersionsEntry
+	nil,                           // 27: kestrel.wire.DirectoryMessage.BasesEntry
+	(*Echo_Room)(nil),             // 28: kestrel.wire.Echo.Room
+	(*Survey_Site)(nil),           // 29: kestrel.wire.Survey.Site
+	(*Survey_Cell)(nil),           // 30: kestrel.wire.Survey.Cell
+	(*Quotas)(nil),                // 31: kestrel.wire.Quotas
+	(*ReplicaStatus)(nil),         // 32: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
+	8,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
+	9,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
+	10, // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
+	11, // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
+	12, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	30, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
+	31, // 7: kestrel.wire.Map.quotas:type_name -> kestrel.wire.Quotas
 	4,  // 8: kestrel.wire.Map.charters:type_name -> kestrel.wire.Charter
 	6,  // 9: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
-	8,  // 10: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
-	3,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	23, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 17: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 18: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 19: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	3,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	6,  // 21: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 22: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	30, // 23: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
-	4,  // 24: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
-	2,  // 25: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	3,  // 26: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
-	24, // 27: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
-	24, // 28: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
-	24, // 29: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
-	24, // 30: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
-	25, // 31: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	3,  // 32: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	26, // 33: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
-	15, // 34: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
-	17, // 35: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	20, // 36: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	18, // 37: kestrel.wire.DirectoryMessage.staging:type_name -> kestrel.wire.Staging
-	19, // 38: kestrel.wire.Probe.offered:type_name -> kestrel.wire.FounderDisk
-	7,  // 39: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	7,  // 40: kestrel.wire.Staging.target:type_name -> kestrel.wire.Quorum
-	31, // 41: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	19, // 42: kestrel.wire.Echo.offered:type_name -> kestrel.wire.FounderDisk
-	27, // 43: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	21, // 44: kestrel.wire.Echo.meters:type_name -> kestrel.wire.Meters
-	22, // 45: kestrel.wire.Echo.survey:type_name -> kestrel.wire.Survey
-	28, // 46: kestrel.wire.Survey.sites:type_name -> kestrel.wire.Survey.Site
-	29, // 47: kestrel.wire.Survey.cells:type_name -> kestrel.wire.Survey.Cell
-	27, // 48: kestrel.wire.Survey.Site.room:type_name -> kestrel.wire.Echo.Room
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 10: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
+	7,  // 11: kestrel.wire.RetiredCell.realm_targets:type_name -> kestrel.wire.RealmTarget
+	3,  // 12: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 13: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	24, // 14: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 15: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	8,  // 16: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	9,  // 17: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	10, // 18: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	11, // 19: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	12, // 20: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	3,  // 21: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	6,  // 22: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 23: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	31, // 24: kestrel.wire.Change.quotas:type_name -> kestrel.wire.Quotas
+	4,  // 25: kestrel.wire.Change.charters:type_name -> kestrel.wire.Charter
+	2,  // 26: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	3,  // 27: kestrel.wire.MapPatch.changed:type_name -> kestrel.wire.Map
+	25, // 28: kestrel.wire.MapPatch.quorums:type_name -> kestrel.wire.MapPatch.List
+	25, // 29: kestrel.wire.MapPatch.homes:type_name -> kestrel.wire.MapPatch.List
+	25, // 30: kestrel.wire.MapPatch.sites:type_name -> kestrel.wire.MapPatch.List
+	25, // 31: kestrel.wire.MapPatch.charters:type_name -> kestrel.wire.MapPatch.List
+	26, // 32: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	3,  // 33: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	27, // 34: kestrel.wire.DirectoryMessage.bases:type_name -> kestrel.wire.DirectoryMessage.BasesEntry
+	16, // 35: kestrel.wire.DirectoryMessage.patches:type_name -> kestrel.wire.MapPatch
+	18, // 36: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	21, // 37: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	19, // 38: kestrel.wire.DirectoryMessage.staging:type_name -> kestrel.wire.Staging
+	20, // 39: kestrel.wire.Probe.offered:type_name -> kestrel.wire.FounderDisk
+	8,  // 40: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	8,  // 41: kestrel.wire.Staging.target:type_name -> kestrel.wire.Quorum
+	32, // 42: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	20, // 43: kestrel.wire.Echo.offered:type_name -> kestrel.wire.FounderDisk
+	28, // 44: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	22, // 45: kestrel.wire.Echo.meters:type_name -> kestrel.wire.Meters
+	23, // 46: kestrel.wire.Echo.survey:type_name -> kestrel.wire.Survey
+	29, // 47: kestrel.wire.Survey.sites:type_name -> kestrel.wire.Survey.Site
+	30, // 48: kestrel.wire.Survey.cells:type_name -> kestrel.wire.Survey.Cell
+	28, // 49: kestrel.wire.Survey.Site.room:type_name -> kestrel.wire.Echo.Room
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -3179,7 +3296,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ type file struct {
 
 type fileRegion struct {
 	Name       string                   `yaml:"name"`
+	Realm      string                   `yaml:"realm,omitempty"`
 	RoundTrips map[string]time.Duration `yaml:"round_trips,omitempty,flow"`
 	Sites      []fileSite               `yaml:"sites"`
 }
@@ -78,7 +79,7 @@ func Parse(data []byte) (*Topology, error) {
 }
 
 func (r fileRegion) expand() Region {
-	region := Region{Name: r.Name, Sites: make([]Site, len(r.Sites)), RoundTrips: map[string]time.Duration{}}
+	region := Region{Name: r.Name, Realm: r.Realm, Sites: make([]Site, len(r.Sites)), RoundTrips: map[string]time.Duration{}}
 	maps.Copy(region.RoundTrips, r.RoundTrips)
 	for i, site := range r.Sites {
 		if site.Host != "" {
@@ -111,7 +112,7 @@ func (t *Topology) mirrorRoundTrips() {
 func (t *Topology) Marshal() ([]byte, error) {
 	f := file{Version: fileVersion, Cluster: t.Cluster, Settings: t.Settings, Search: t.Search}
 	for _, region := range t.Regions {
-		out := fileRegion{Name: region.Name, RoundTrips: region.RoundTrips}
+		out := fileRegion{Name: region.Name, Realm: region.Realm, RoundTrips: region.RoundTrips}
 		for _, site := range region.Sites {
 			out.Sites = append(out.Sites, shortSite(site))
 		}

@@ -9,11 +9,14 @@ import (
 // MaxStandIns is how many sites stand in for another, whose controllers take their sessions there.
 const MaxStandIns = 3
 
-// NearestFirst lists the regions, beginning with one.
+// NearestFirst lists the regions, beginning with one and the others of its realm.
 func (t *Topology) NearestFirst(here string) []Region {
 	distance := func(region Region) time.Duration {
 		if region.Name == here {
 			return -1
+		}
+		if realm := t.regions[here].Realm; realm != "" && region.Realm != realm {
+			return MaxRoundTrip + 1 + t.RoundTrip(here, region.Name)
 		}
 		return t.RoundTrip(here, region.Name)
 	}

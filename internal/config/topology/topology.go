@@ -20,7 +20,9 @@ type Site struct {
 
 // Region is a set of sites that can fail together.
 type Region struct {
-	Name  string
+	Name string
+	// Realm is empty, or names a set of regions in which homes can be made to stay.
+	Realm string
 	Sites []Site
 	// RoundTrips holds the round trip to every other region, by name.
 	RoundTrips map[string]time.Duration

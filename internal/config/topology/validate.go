@@ -68,7 +68,7 @@ func (t *Topology) Validate() error {
 	}
 	owners := make(map[string]string, 3*len(t.sites))
 	for _, region := range t.Regions {
-		if err := errors.Join(t.validateSites(region, owners), t.validateRoundTrips(region)); err != nil {
+		if err := errors.Join(region.validateRealm(), t.validateSites(region, owners), t.validateRoundTrips(region)); err != nil {
 			return fmt.Errorf("region %s: %w", region.Name, err)
 		}
 	}

@@ -103,7 +103,7 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 	if !atlas.Complete() {
 		return a, failf(route.ErrRefused, "this site does not have every region's map yet")
 	}
-	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive), checkGrowth(atlas, file), checkSpread(atlas, file)); err != nil {
+	if err := cmp.Or(checkRevivals(atlas, file, revive), checkRetired(atlas, file, revive), checkGrowth(atlas, file), checkSpread(atlas, file), checkRealms(atlas, file)); err != nil {
 		return a, err
 	}
 	if settings := directory.SettingsEntry(file.Settings.For(atlas.Voters())); !proto.Equal(settings, atlas.Root().Settings) {
@@ -141,7 +141,7 @@ func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *
 				if entry != nil {
 					id = entry.Group
 				}
-				if err := createHome(atlas.Root(), a.change(group.Root, ""), site.Name, id); err != nil {
+				if err := createHome(atlas.Root(), a.change(group.Root, ""), site.Name, "", id); err != nil {
 					return a, err
 				}
 			}
@@ -274,8 +274,14 @@ func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Regi
 			known.RoundTrips[name], changed = roundTrip, true
 		}
 	}
-	if changed && entry.State == wire.RegionEntry_ACTIVE {
-		root := a.change(group.Root, "change the round trips of region %s", region.Name)
+	if known.Realm = region.Realm; entry.State == wire.RegionEntry_ACTIVE && (changed || region.Realm != entry.Realm) {
+		if changed {
+			a.change(group.Root, "change the round trips of region %s", region.Name)
+		}
+		if region.Realm != entry.Realm {
+			a.change(group.Root, "put region %s in %s", region.Name, directory.ForRealm(region.Realm))
+		}
+		root := a.changes[group.Root]
 		root.Regions = append(root.Regions, directory.RegionEntry(id, known))
 	}
 	for _, site := range region.Sites {

@@ -84,7 +84,7 @@ func (s *Server) replicasGone(ctx context.Context, who string, sites []string, u
 		return waiting("%s holds %s, and perhaps more: %v", who, replicas, unread)
 	case len(groups) == 0:
 		return done("%s holds no replicas", who)
-	case s.fits(atlas) || s.someCanMove(atlas, groups):
+	case s.fits(atlas) && slices.ContainsFunc(groups, unconfined) || s.someCanMove(atlas, groups):
 		return waiting("%s still holds %s; %s", who, replicas, needsDisk)
 	}
 	if led := s.ledFrom(ctx, atlas, groups, sites); led > 0 {
@@ -102,6 +102,7 @@ func (s *Server) someCanMove(atlas directory.Atlas, groups []directory.Placed) b
 	isOpen := func(site string) bool { return open[site] }
 	closed := func(sites []string) int { return len(slices.DeleteFunc(slices.Clone(sites), isOpen)) }
 	return slices.ContainsFunc(groups, func(p directory.Placed) bool {
+		planner.Confine(p.ID, p.Realm)
 		least := closed(planner.Voters(p.ID, staying.Regions[0].Name, p.Desired, isOpen))
 		return max(closed(p.Desired), closed(p.Voters)) > least
 	})

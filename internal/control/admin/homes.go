@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,12 +21,12 @@ import (
 const maxCellsPerSite = 4
 
 // createHome adds an open and empty home to a change of the root's map. Any name may be one that a restore has yet to bring.
-func createHome(root *wire.Map, change *wire.Change, name string, region uint64) error {
+func createHome(root *wire.Map, change *wire.Change, name, realm string, region uint64) error {
 	if root.AwaitsRestore {
 		return failf(route.ErrInvalid, "the cluster awaits its restore, which may bring home %s: "+
 			"finish a restore from a whole backup, or after any other give up the missing homes with admin open-home --unlisted", name)
 	}
-	change.Homes = append(change.Homes, &wire.HomeEntry{Name: name, Group: region, Epoch: directory.FirstEpoch})
+	change.Homes = append(change.Homes, &wire.HomeEntry{Name: name, Group: region, Epoch: directory.FirstEpoch, Realm: realm})
 	return nil
 }
 
@@ -33,8 +34,11 @@ func createHome(root *wire.Map, change *wire.Change, name string, region uint64)
 func (s *Server) AddHome(ctx context.Context, request *kestrelv1.AddHomeRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
 		home := request.Home
+		if err := checkRealmRequest(request); err != nil {
+			return nil, err
+		}
 		if request.Space {
-			return s.addSpace(ctx, home, request.Region)
+			return s.addSpace(ctx, request)
 		}
 		if err := topology.CheckName(home); err != nil {
 			return nil, failf(route.ErrInvalid, "home: %v", err)
@@ -46,7 +50,9 @@ func (s *Server) AddHome(ctx context.Context, request *kestrelv1.AddHomeRequest)
 				return nil, err
 			case entry == nil:
 				change := &wire.Change{}
-				return change, createHome(root, change, home, uint64(region))
+				return change, cmp.Or(s.checkNewRealmHome(root, request), createHome(root, change, home, request.Realm, uint64(region)))
+			case entry.Realm != request.Realm:
+				return nil, checkSameRealm(entry, request.Realm)
 			case entry.Group != uint64(region):
 				return nil, failf(route.ErrRefused, "home %s exists already, in region %s", home, directory.Region(root, group.ID(entry.Group)).GetName())
 			}
@@ -75,19 +81,27 @@ func (s *Server) GrowRegion(ctx context.Context, request *kestrelv1.GrowRegionRe
 		if err != nil {
 			return nil, err
 		}
+		realm, err := s.realmToGrow(ctx, request)
+		if err != nil {
+			return nil, err
+		}
 		err = s.Steward.Maps.Update(ctx, region, func(m *wire.Map) (*wire.Change, error) {
+			least, change := m.LeastCells, &wire.Change{LeastCells: request.Cells}
+			if realm != "" {
+				least, change = m.LeastRealmCells, &wire.Change{LeastRealmCells: request.Cells}
+			}
 			switch most := maxCellsPerSite * len(m.Sites); {
-			case int(request.Cells) <= max(len(m.Quorums), int(m.LeastCells)):
+			case int(request.Cells) <= max(len(steward.CellsOf(m, realm)), int(least)):
 				return nil, nil
 			case int(request.Cells) > most:
 				return nil, failf(route.ErrInvalid, "region %s can have at most %d cells, %d for each site", request.Region, most, maxCellsPerSite)
 			}
-			return &wire.Change{LeastCells: request.Cells}, nil
+			return change, nil
 		})
 		if err != nil {
 			return nil, err
 		}
-		running := len(s.cells(request.Region))
+		running := len(slices.DeleteFunc(s.cells(request.Region), func(p directory.Placed) bool { return p.Realm != realm }))
 		if running < int(request.Cells) {
 			return waiting("region %s has %d of %d cells", request.Region, running, request.Cells)
 		}
@@ -119,6 +133,9 @@ func (s *Server) MoveHome(ctx context.Context, request *kestrelv1.MoveHomeReques
 		}
 		from, err := s.Steward.Find(ctx, request.Home)
 		if err != nil {
+			return nil, err
+		}
+		if cells, err = s.cellsFor(request.Home, from, cells, request.To); err != nil {
 			return nil, err
 		}
 		to := from

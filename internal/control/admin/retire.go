@@ -122,6 +122,9 @@ func (s *Server) checkShrinking(atlas directory.Atlas, m *wire.Map, change *wire
 		}
 	}
 	regionsBefore, regionsAfter := startedRegions(before), startedRegions(after)
+	if err := checkRealmsShrinking(atlas, before, after, force); err != nil {
+		return err
+	}
 	voters := overview.Count(atlas.Voters(), "voter")
 	switch had, left := placement.NewPlanner(before, atlas.Voters()), placement.NewPlanner(after, atlas.Voters()); {
 	case regionsAfter == 0:
@@ -187,6 +190,10 @@ func (s *Server) planRetirement(atlas directory.Atlas, request *kestrelv1.Retire
 	ranked := slices.DeleteFunc(placement.Rank(atlas.Staying(s.Steward.Topology()), region.Name), unfounded)
 	if len(ranked) < 2 || request.Successor == region.Name || unfounded(request.Successor) {
 		return nil, failf(route.ErrInvalid, "region %s needs another region to take its cells", region.Name)
+	}
+	ranked = slices.DeleteFunc(ranked, func(name string) bool { return !mayTakeCells(atlas, region, name) })
+	if len(ranked) < 2 || request.Successor != "" && !mayTakeCells(atlas, region, request.Successor) {
+		return nil, failf(route.ErrRefused, "region %s needs another region of realm %s to take its cells", region.Name, region.Realm)
 	}
 	successor, err := s.activeRegion(cmp.Or(request.Successor, ranked[1]))
 	if err != nil {

@@ -48,16 +48,19 @@ func (s *survey) addUnplaced() {
 // placeHomes gives a cell to each of these homes that a restore has added, and says what it waits for if it cannot.
 func (k *Keeper) placeHomes(ctx context.Context, wanted map[string]bool) (waiting string, err error) {
 	atlas := k.Maps.Atlas()
-	placed, unplaced := atlas.Homes(), map[group.ID][]string{}
+	placed, unplaced := atlas.Homes(), map[shelf][]string{}
 	for _, home := range atlas.Root().Homes {
 		if wanted[home.Name] && home.Epoch == placedEpoch && placed[home.Name] == nil {
-			unplaced[group.ID(home.Group)] = append(unplaced[group.ID(home.Group)], home.Name)
+			at := shelf{group.ID(home.Group), home.Realm}
+			unplaced[at] = append(unplaced[at], home.Name)
 		}
 	}
-	for region, homes := range unplaced {
-		candidates := slices.DeleteFunc(atlas.Cells(), func(p directory.Placed) bool { return p.Parent != region })
+	for at, homes := range unplaced {
+		region := at.region
+		candidates := slices.DeleteFunc(atlas.Cells(), func(p directory.Placed) bool { return p.Parent != region || p.Realm != at.realm })
 		if len(candidates) == 0 {
-			return fmt.Sprintf("%v has no cell yet", region), nil
+			k.answering(ctx, []group.ID{region})
+			return fmt.Sprintf("%v has no cell yet for the homes of %s", region, directory.ForRealm(at.realm)), nil
 		}
 		if err := each(candidates, func(_ int, p directory.Placed) error { return k.Maps.Publish(ctx, p.ID) }); err != nil {
 			return "", err
@@ -94,7 +97,7 @@ func (k *Keeper) closeStranded(ctx context.Context, s *survey, wanted map[string
 	if len(homes) == 0 {
 		return "", nil
 	}
-	intake, err := k.takeOver(ctx, newestRecovery(s.atlas.Root()), order{homes: homes, withoutFile: true})
+	intake, err := orWaiting(k.takeOver(ctx, newestRecovery(s.atlas.Root()), order{homes: homes, withoutFile: true}))
 	if cells := intake.GetHeldFor(); len(cells) > 0 {
 		return "bring back or recover " + strings.Join(cells, " "), err
 	}

@@ -136,7 +136,7 @@ func (s *survey) planHomes(cells []group.ID, plan *kestrelv1.RecoveryPlan) error
 	}
 	saved := savedCopies(s.atlas.Root())
 	for _, name := range s.homes(func(name string, h holder) bool { return s.unserved(name) || awaited(h.state) && h.older != nil }) {
-		h, planned := s.holders[name], &kestrelv1.BackupHome{Name: name, Region: s.region(name)}
+		h, planned := s.holders[name], s.describe(name)
 		best := h.saved().state
 		if best.GetRestoring() {
 			best = nil

@@ -40,9 +40,12 @@ type reading struct {
 // Read sends a backup. Each sweep finds the cell of every home that is still lacking, and copies
 // the home from a view of that cell unless it has left by then.
 func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest, send func(*kestrelv1.BackupFrame) error) error {
+	if err := k.checkScope(request); err != nil {
+		return err
+	}
 	r := &reading{Keeper: k, send: send, saved: map[string]bool{}, summary: &kestrelv1.BackupSummary{
 		Cluster: k.Topology().Cluster, ClusterId: k.ClusterID, TakenAt: time.Now().UTC().Format(time.RFC3339), WithChanges: request.WithChanges,
-		LotsByHolder: true, BarsOldReaders: request.WithChanges && k.Maps.Atlas().Format() >= replica.Format070,
+		Realm: request.Realm, LotsByHolder: true, BarsOldReaders: request.WithChanges && k.Maps.Atlas().Format() >= replica.Format070,
 	}}
 	var err error
 	if request.Cell != "" {
@@ -76,6 +79,7 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 			return err
 		}
 		s.addUnplaced()
+		r.leaveOut(s)
 		saved := len(r.saved)
 		lacking := func(name string, _ holder) bool { return !r.saved[name] }
 		stuck := time.Since(progressAt) > stuckAfter
@@ -147,7 +151,8 @@ func (r *reading) sweep(ctx context.Context, s *survey, homes []string, salvage 
 		default:
 			empty.Warnings = append(empty.Warnings, s.lostHome(name, h.cell))
 		}
-		empty.Homes = append(empty.Homes, &kestrelv1.BackupHome{Name: name, Region: s.region(name), Lost: lost})
+		home := s.describe(name)
+		home.Lost, empty.Homes = lost, append(empty.Homes, home)
 		if err := r.sendPage(&kestrelv1.BackupPage{Home: name}); err != nil {
 			return err
 		}
@@ -219,7 +224,8 @@ func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []s
 		if state == nil || state.Phase != wire.HomeState_SERVING && state.Phase != wire.HomeState_FROZEN {
 			continue
 		}
-		home := &kestrelv1.BackupHome{Name: name, Region: s.region(name), Revision: state.Revision}
+		home := s.describe(name)
+		home.Revision = state.Revision
 		if home.Records, err = r.copyHome(records, values, hosts, name); err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -39,7 +38,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if err := checkGeneration(ctx, request, k.readRoot); err != nil {
 		return nil, err
 	}
-	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: uint64(request.Generation) << lease.GenerationShift, KnowsEditions: true}
+	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: uint64(request.Generation) << lease.GenerationShift, KnowsEditions: true, KnowsRealms: true}
 	if err := awaitIncarnation(ctx, k.readRoot); err != nil {
 		return nil, err
 	}
@@ -51,6 +50,9 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, err
 	}
 	root, wanted := s.atlas.Root(), namesOf(request.Summary.Homes)
+	if err := k.checkRealmSizes(s.atlas, addable(request, root.AwaitsRestore)); err != nil {
+		return nil, err
+	}
 	regions := k.regionsFor(ctx, s.atlas, request)
 	change, err := planRestore(regions, root, request)
 	if err != nil {
@@ -210,15 +212,16 @@ func addable(request *kestrelv1.BeginRestoreRequest, all bool) []*kestrelv1.Back
 
 // regionsFor finds, by name, the regions that a restore may add homes to and that can take them.
 func (k *Keeper) regionsFor(ctx context.Context, atlas directory.Atlas, request *kestrelv1.BeginRestoreRequest) map[string]group.ID {
-	needed, known := map[string]bool{}, atlas.Homes()
+	needed, realms, known := map[string]bool{}, map[string]bool{}, atlas.Homes()
 	for _, home := range addable(request, atlas.Root().AwaitsRestore) {
 		if known[home.Name] == nil {
 			needed[home.Region], needed[request.Region] = true, true
+			realms[home.Realm] = home.Realm != ""
 		}
 	}
 	regions := map[string]group.ID{}
 	for _, region := range atlas.Regions() {
-		if needed[region.Name] && region.State == wire.RegionEntry_ACTIVE {
+		if (needed[region.Name] || realms[region.Realm]) && region.State == wire.RegionEntry_ACTIVE {
 			regions[region.Name] = group.ID(region.Group)
 		}
 	}
@@ -229,6 +232,9 @@ func (k *Keeper) regionsFor(ctx context.Context, atlas directory.Atlas, request 
 
 // planRestore enters the generation, and adds the homes that the cluster lacks.
 func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1.BeginRestoreRequest) (*wire.Change, error) {
+	if err := checkRealms(root, request.Summary.GetHomes()); err != nil {
+		return nil, err
+	}
 	change := &wire.Change{}
 	switch present := Generation(root.FenceFloor); {
 	case request.Generation <= root.SpentGenerations:
@@ -259,17 +265,21 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 		known[home.Name] = true
 	}
 	for _, home := range addable(request, root.AwaitsRestore) {
-		if known[home.Name] {
+		// A cluster may be for only some of the old one's realms.
+		if known[home.Name] || home.Realm != "" && len(regionsOf(root, home.Realm)) == 0 {
 			continue
 		}
-		region := cmp.Or(regions[home.Region], regions[request.Region])
+		region := regionFor(regions, root, home, request.Region)
+		if region == 0 && home.Realm != "" {
+			return nil, refusef("home %s belongs to realm %s, none of whose regions has a quorum that answers", home.Name, home.Realm)
+		}
 		if region == 0 && home.Region == "" {
 			return nil, invalidf("the backup does not say which region home %s was in: name a region of this cluster for such homes", home.Name)
 		}
 		if region == 0 {
 			return nil, invalidf("home %s was in region %s, which this cluster lacks, or whose quorum does not answer: name a region for such homes", home.Name, home.Region)
 		}
-		change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: uint64(region), Epoch: placedEpoch})
+		change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: uint64(region), Epoch: placedEpoch, Realm: home.Realm})
 	}
 	return change, nil
 }

@@ -36,7 +36,7 @@ func (k *Keeper) RetireCell(ctx context.Context, request *kestrelv1.RetireCellRe
 		return nil, err
 	}
 	if !retired {
-		return &kestrelv1.Intake{Waiting: strings.Join(names, " is retired, ") + " is retired"}, k.retire(ctx, names, request)
+		return orWaiting(&kestrelv1.Intake{Waiting: strings.Join(names, " is retired, ") + " is retired"}, k.retire(ctx, names, request))
 	}
 	for _, name := range names {
 		if retiredCell(root, name).Source != request.Source {
@@ -45,7 +45,7 @@ func (k *Keeper) RetireCell(ctx context.Context, request *kestrelv1.RetireCellRe
 	}
 	all := recoveries(root)
 	recovery := all[slices.IndexFunc(all, func(r *wire.RetiredCell) bool { return r.Source == request.Source })]
-	return k.takeOver(ctx, recovery, order{homes: request.Summary.Homes, to: request.To})
+	return orWaiting(k.takeOver(ctx, recovery, order{homes: request.Summary.Homes, to: request.To}))
 }
 
 func retiredCell(root *wire.Map, name string) *wire.RetiredCell {
@@ -75,11 +75,12 @@ func (k *Keeper) retire(ctx context.Context, names []string, request *kestrelv1.
 		return refusef("%s is no longer as it was salvaged: look at its plan again", strings.Join(names, " or "))
 	}
 	lost := s.unheard()
-	target, err := k.chooseTarget(ctx, s, lost[0], request.To)
-	if err != nil {
+	aimed := &wire.RetiredCell{Group: uint64(lost[0])}
+	if err := k.aim(ctx, s, aimed, s.realmsOf(plan.Homes), request.To); err != nil {
 		return err
 	}
-	entries := s.retirements(plan, request.Source, target)
+	entries := s.retirements(plan, request.Source, group.ID(aimed.Target))
+	entries[0].RealmTargets = aimed.RealmTargets
 	return k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
 		if directory.Retired(root, lost[0]) != nil {
 			return nil, nil
@@ -147,6 +148,9 @@ func attempt(root *wire.Map, fence uint64, entries ...*wire.RetiredCell) (*wire.
 		change.Retired = append(change.Retired, entry)
 		if entry.Target != 0 {
 			change.Cells = append(change.Cells, entry.Target)
+		}
+		for _, target := range entry.RealmTargets {
+			change.Cells = append(change.Cells, target.Cell)
 		}
 	}
 	return change, nil

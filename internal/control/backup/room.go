@@ -15,10 +15,11 @@ import (
 // bytesByCell adds what a request has yet to put in each cell to what the restore's earlier requests have. A home without
 // a cell is spread over its region's. One that is half restored counts for nothing, since it is too late to refuse it.
 func bytesByCell(s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64, regions map[string]group.ID) map[uint64]uint64 {
-	bytes, cellsOf := map[uint64]uint64{}, map[group.ID][]uint64{}
+	bytes, cellsOf := map[uint64]uint64{}, map[shelf][]uint64{}
 	maps.Copy(bytes, request.EarlierBytes)
 	for _, placed := range s.atlas.Cells() {
-		cellsOf[placed.Parent] = append(cellsOf[placed.Parent], placed.Group)
+		at := shelf{placed.Parent, placed.Realm}
+		cellsOf[at] = append(cellsOf[at], placed.Group)
 	}
 	for _, home := range request.Summary.Homes {
 		h := s.holders[home.Name]
@@ -28,7 +29,7 @@ func bytesByCell(s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64
 		cells := []uint64{uint64(h.cell)}
 		if !s.answers(h.cell) {
 			listedIn := group.ID(directory.Home(s.atlas.Root(), home.Name).GetGroup())
-			cells = cellsOf[cmp.Or(listedIn, regions[home.Region], regions[request.Region])]
+			cells = cellsOf[shelf{cmp.Or(listedIn, regionFor(regions, s.atlas.Root(), home, request.Region)), home.Realm}]
 		}
 		for _, cell := range cells {
 			bytes[cell] += home.StoredBytes / uint64(len(cells))

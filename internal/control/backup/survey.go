@@ -68,9 +68,12 @@ func (a *account) checkSurvivor() error {
 
 // survey is the accounts of all cells. They are not of one moment, but all are from after it began.
 type survey struct {
-	atlas    directory.Atlas
-	accounts map[group.ID]*account
-	holders  claims
+	// realms has each home's, once one has been asked for.
+	realms     map[string]string
+	realmsRead sync.Once
+	atlas      directory.Atlas
+	accounts   map[group.ID]*account
+	holders    claims
 }
 
 // survey asks every cell. With salvage, the best replica answers for a cell without a majority.

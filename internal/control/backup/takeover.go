@@ -69,17 +69,17 @@ func (k *Keeper) takeOver(ctx context.Context, recovery *wire.RetiredCell, asked
 		if len(t.owed)+len(t.lagging) == 0 || len(intake.Held) > 0 {
 			return intake, nil
 		}
-		if a := s.accounts[target]; len(t.owed) > 0 && (a == nil || !named(a.Placed, asked.to)) {
-			intake.Waiting = fmt.Sprintf("the homes of %v go to another cell than %v", lost, target)
-			return intake, k.redirect(ctx, s, recovery, asked.to)
+		if t.misaimed(asked.to) {
+			intake.Waiting = fmt.Sprintf("the homes of %v go to another cell than before", lost)
+			return intake, k.redirect(ctx, t, asked.to)
 		}
 		if t.outranked() {
 			intake.Waiting = fmt.Sprintf("the homes of %v get fences above those of a later recovery", lost)
-			return intake, k.redirect(ctx, s, recovery, target.String())
+			return intake, k.redirect(ctx, t, "")
 		}
 		steps := t.steps()
 		if len(steps) == 0 {
-			return intake, k.readyTarget(ctx, t, intake)
+			return intake, k.readyTargets(ctx, t, intake)
 		}
 		if round == roundsPerCall {
 			intake.Waiting = "asking every cell whether it serves the homes"
@@ -97,19 +97,29 @@ func (k *Keeper) takeOver(ctx context.Context, recovery *wire.RetiredCell, asked
 	}
 }
 
-// readyTarget closes the homes in the target, until their pages come.
-func (k *Keeper) readyTarget(ctx context.Context, t *takeover, intake *kestrelv1.Intake) error {
-	target := group.ID(t.recovery.Target)
-	// The target may be the only cell left, and the root has listed it with the recovery.
+// misaimed reports whether a target that is owed homes is gone, or is not the operator's choice.
+func (t *takeover) misaimed(to string) bool {
+	realms := t.realmsOf(t.owed)
+	return slices.ContainsFunc(realms, func(realm string) bool {
+		return !t.suits(targetFor(t.recovery, realm), t.destination(to, realm, realms))
+	})
+}
+
+func (t *takeover) targetOf(home string) group.ID { return targetFor(t.recovery, t.realm(home)) }
+
+// readyTargets closes the homes in their targets, until their pages come.
+func (k *Keeper) readyTargets(ctx context.Context, t *takeover, intake *kestrelv1.Intake) error {
+	// A target may be the only cell left, and the root has listed it with the recovery.
 	publishing, cancel := context.WithTimeout(ctx, mapPatience)
 	defer cancel()
-	_ = k.Maps.Publish(publishing, target)
+	realms := t.realmsOf(t.owed)
+	_ = each(realms, func(_ int, realm string) error { return k.Maps.Publish(publishing, targetFor(t.recovery, realm)) })
 	// The floor serves as the epoch too, since a lost cell may have used epochs that nobody saw.
-	err := k.closeHomes(ctx, t.survey, intake, t.recovery.Source, t.owed, func(string) (group.ID, uint64) { return target, t.recovery.Floor })
+	err := k.closeHomes(ctx, t.survey, intake, t.recovery.Source, t.owed, func(home string) (group.ID, uint64) { return t.targetOf(home), t.recovery.Floor })
 	if err != nil {
 		return err
 	}
-	return k.recordHomes(ctx, t)
+	return each(realms, func(_ int, realm string) error { return k.recordHomes(ctx, t, targetFor(t.recovery, realm)) })
 }
 
 // newTakeover sorts the homes, and tells the intake of those that are not served and that it leaves so.
@@ -208,7 +218,7 @@ func (t *takeover) outranked() bool {
 
 // begun reports whether a cell's state is that which this very attempt gives a home before its pages.
 func (t *takeover) begun(cell group.ID, home *kestrelv1.BackupHome, state *wire.HomeState) bool {
-	if uint64(cell) != t.recovery.Target || !state.Restoring || state.Epoch != t.recovery.Floor {
+	if cell != t.targetOf(home.Name) || !state.Restoring || state.Epoch != t.recovery.Floor {
 		return false
 	}
 	if home.Lost {
@@ -276,16 +286,16 @@ func (t *takeover) endMoves() (steps []cellStep) {
 	return steps
 }
 
-// recordHomes enters the homes in their new region's map. A lost cell cannot redirect anyone.
-func (k *Keeper) recordHomes(ctx context.Context, t *takeover) error {
-	return k.Maps.Update(ctx, t.accounts[group.ID(t.recovery.Target)].Parent, func(m *wire.Map) (*wire.Change, error) {
+// recordHomes enters a target's homes in their new region's map. A lost cell cannot redirect anyone.
+func (k *Keeper) recordHomes(ctx context.Context, t *takeover, target group.ID) error {
+	return k.Maps.Update(ctx, t.accounts[target].Parent, func(m *wire.Map) (*wire.Change, error) {
 		change, epochs := &wire.Change{}, map[string]uint64{}
 		for _, home := range m.Homes {
 			epochs[home.Name] = home.Epoch
 		}
 		for _, home := range t.owed {
-			if epochs[home.Name] < t.recovery.Floor {
-				change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: t.recovery.Target, Epoch: t.recovery.Floor})
+			if epochs[home.Name] < t.recovery.Floor && t.targetOf(home.Name) == target {
+				change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: uint64(target), Epoch: t.recovery.Floor})
 			}
 		}
 		return change, nil

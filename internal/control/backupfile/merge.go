@@ -141,7 +141,7 @@ func (m *merger) patchOf(home string) *patch {
 
 func (m *merger) apply(batch *kestrelv1.FeedBatch, offset int64) {
 	p := m.patchOf(batch.Home)
-	p.home.Region = cmp.Or(batch.Region, p.home.Region)
+	p.home.Region, p.home.Realm = cmp.Or(batch.Region, p.home.Region), cmp.Or(p.home.Realm, batch.Realm)
 	records, inSnapshot := p.records, batch.Kind == kestrelv1.FeedBatch_SNAPSHOT || batch.Kind == kestrelv1.FeedBatch_SYNCED
 	if inSnapshot {
 		if p.snapshot == nil {

@@ -69,7 +69,7 @@ func (m *merger) isLater(batch *kestrelv1.FeedBatch, marked time.Time) bool {
 		return false
 	case batch.Kind == kestrelv1.FeedBatch_SNAPSHOT || batch.Kind == kestrelv1.FeedBatch_SYNCED:
 		if !surelyLater || p != nil {
-			m.lose(batch.Home, batch.Region)
+			m.lose(batch)
 		}
 	case p == nil, len(batch.Changes) == 0, batch.Changes[0].Relabelled:
 		return true
@@ -87,9 +87,10 @@ func (m *merger) isLater(batch *kestrelv1.FeedBatch, marked time.Time) bool {
 }
 
 // lose is for a home whose snapshot came after the moment, though it may have had records by then.
-func (m *merger) lose(home, region string) {
+func (m *merger) lose(batch *kestrelv1.FeedBatch) {
+	home := batch.Home
 	p := m.patchOf(home)
-	p.home.Region = cmp.Or(p.home.Region, region)
+	p.home.Region, p.home.Realm = cmp.Or(p.home.Region, batch.Region), cmp.Or(p.home.Realm, batch.Realm)
 	if !p.home.Lost {
 		m.summary.Warnings = append(m.summary.Warnings, fmt.Sprintf("home %s is not saved: the follower took it up only after that time", home))
 	}

@@ -14,6 +14,8 @@ type lots struct {
 	*wire.Stats_Lots
 	pool string
 	near map[string]bool
+	// foreign holds the regions outside the cell's realm.
+	foreign map[string]bool
 }
 
 // standbys is the controllers of one pool and region whose certificates are alike.
@@ -52,6 +54,8 @@ func (b benches) try(all []lots, lost string) shortfalls {
 			}
 			switch {
 			case count == 0 || s.region == lost:
+			case l.foreign[s.region]:
+				why = max(why, outsideRealm)
 			case !s.mayHold(l.Keys):
 				why = max(why, noCertificate)
 			case !l.near[s.region] && slices.Max(left[s]) >= size:
@@ -117,7 +121,7 @@ func (b benches) rivalsAmong(all []lots, lost string) map[rivalsName]*rivals {
 	for _, l := range all {
 		heirs := new(big.Int)
 		for i, s := range b[l.pool] {
-			if s.region != lost && l.near[s.region] && s.mayHold(l.Keys) && slices.Max(s.rooms) >= int(l.Size) {
+			if s.region != lost && l.near[s.region] && !l.foreign[s.region] && s.mayHold(l.Keys) && slices.Max(s.rooms) >= int(l.Size) {
 				heirs.SetBit(heirs, i, 1)
 			}
 		}

@@ -33,6 +33,7 @@ type census struct {
 	*wire.Stats
 	name   string
 	voters []string
+	realm  string
 }
 
 // askCells returns the answers of all cells, and the names of those that gave none.

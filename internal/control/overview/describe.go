@@ -19,13 +19,14 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	for _, g := range s.groups {
 		described := describeGroup(g, homes[g.Group])
 		if status.Groups = append(status.Groups, described); g.ID.IsCell() && !g.Creating {
-			cells = append(cells, census{g.stats, described.Name, described.Voters})
+			cells = append(cells, census{Stats: g.stats, name: described.Name, voters: described.Voters, realm: g.Realm})
 		}
 	}
 	status.Regions = describeRegions(s, status.Groups)
 	judge(status, s.fleet, s.atlas.Voters())
 	describeRecords(status, cells, s.fleet)
 	describePlacement(status, s)
+	describeRealms(status, s)
 	describeQuotas(status, s.atlas.Root().GetQuotas(), cells)
 	degrade(status, closedHomes(cells)...)
 	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)
@@ -39,7 +40,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 
 func describeGroup(g surveyed, homes []string) *kestrelv1.GroupStatus {
 	out := &kestrelv1.GroupStatus{
-		Name: g.ID.String(), Kind: kestrelv1.GroupStatus_REGION, Region: g.Region, Voters: g.Voters, Creating: g.Creating, Homes: homes,
+		Name: g.ID.String(), Kind: kestrelv1.GroupStatus_REGION, Region: g.Region, Voters: g.Voters, Creating: g.Creating, Homes: homes, Realm: g.Realm,
 	}
 	if g.ID == group.Root {
 		out.Kind = kestrelv1.GroupStatus_ROOT
@@ -93,7 +94,7 @@ func majority(g *kestrelv1.GroupStatus) int { return len(g.Voters)/2 + 1 }
 func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kestrelv1.RegionStatus) {
 	sites := map[string]*kestrelv1.SiteStatus{}
 	for _, entry := range s.atlas.Regions() {
-		region := &kestrelv1.RegionStatus{Name: entry.Name, Quorum: group.ID(entry.Group).String(), Retiring: entry.State != wire.RegionEntry_ACTIVE}
+		region := &kestrelv1.RegionStatus{Name: entry.Name, Realm: entry.Realm, Quorum: group.ID(entry.Group).String(), Retiring: entry.State != wire.RegionEntry_ACTIVE}
 		for _, site := range s.atlas.Map(group.ID(entry.Group)).GetSites() {
 			sites[site.Name] = &kestrelv1.SiteStatus{Name: site.Name, Addr: site.Addr, Duty: kestrelv1.SiteStatus_Duty(site.State)}
 			region.Sites = append(region.Sites, sites[site.Name])

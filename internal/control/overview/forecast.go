@@ -24,6 +24,7 @@ func describePlacement(status *kestrelv1.StatusResponse, s *survey) {
 	planner := placement.NewPlanner(s.fleet, s.atlas.Voters())
 	for _, g := range s.groups {
 		planner.Add(g.ID, seatedOrder(g))
+		planner.Confine(g.ID, g.Realm)
 		if g.survey != nil {
 			surveys[g.ID.String()], known.Surveys = g.survey, append(known.Surveys, g.survey)
 		}

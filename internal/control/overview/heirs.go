@@ -16,6 +16,7 @@ type obstacle int
 
 const (
 	noStandby obstacle = iota
+	outsideRealm
 	noCertificate
 	noCapacity
 	bundleTooLarge
@@ -26,6 +27,7 @@ const (
 // The words take the pool's name and one of the records' keys.
 var obstacleWords = map[obstacle]string{
 	noStandby:      "no controller of pool %[1]q stands by: start one with a capacity",
+	outsideRealm:   "the heirs in pool %q are outside the realm of keys such as %q: run some inside",
 	noCertificate:  "the certificates of the heirs in pool %q do not cover keys such as %q: issue ones that do",
 	noCapacity:     "the heirs in pool %q that may hold keys such as %q are full: add capacity",
 	bundleTooLarge: "no heir in pool %q has room for the whole bundle of %q: raise one's capacity",
@@ -90,6 +92,8 @@ type cellProspects struct {
 	attached benches
 	// near holds the regions whose controllers stand by with the cell, or would if it needed them.
 	near map[string]bool
+	// foreign holds those outside its realm.
+	foreign map[string]bool
 }
 
 // lots lists those of the cell's lots that have a pool, and whose holders' sites match. An orphan has no site.
@@ -97,7 +101,7 @@ func (c cellProspects) lots(match func(site string) bool) (found []lots) {
 	for _, holdings := range c.GetHoldings() {
 		if holdings.Pool != "" && match(holdings.Site) {
 			for _, alike := range holdings.Lots {
-				found = append(found, lots{alike, holdings.Pool, c.near})
+				found = append(found, lots{alike, holdings.Pool, c.near, c.foreign})
 			}
 		}
 	}
@@ -134,7 +138,10 @@ func newProspects(cells []census, all []*controller, fleet *topology.Topology) *
 		}
 	}
 	for _, cell := range cells {
-		c := cellProspects{cell, benches{}, map[string]bool{}}
+		c := cellProspects{cell, benches{}, map[string]bool{}, map[string]bool{}}
+		for _, region := range fleet.Regions {
+			c.foreign[region.Name] = cell.realm != "" && region.Realm != cell.realm
+		}
 		for _, site := range cell.voters {
 			c.near[fleet.RegionOf(site)] = true
 		}

@@ -162,6 +162,8 @@ func (p *Plan) compareAll(ctx context.Context, homes []string) error {
 	for _, home := range homes {
 		switch {
 		case err != nil, saved[home] != nil:
+		case p.Past.Summary.Realm != nil:
+			p.leave(Left{Home: home, Reason: Unsaved, Detail: "the backup is of only some realms' homes, and lacks it"})
 		case p.Past.Summary.Partial || p.Past.Summary.RecoveryToken != "":
 			p.leave(Left{Home: home, Reason: Unsaved, Detail: "the backup is a salvage that lacks it"})
 		default:

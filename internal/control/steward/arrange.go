@@ -27,7 +27,7 @@ const (
 // arranging is how far a region is with the number of its cells and the places of its homes.
 type arranging struct {
 	// wantedCells is how many the region's records and their rate of change last called for.
-	wantedCells int
+	wantedCells, wantedRealmCells int
 	// movesLeft counts the balancer's moves that have yet to end, and halted is set when they must.
 	movesLeft atomic.Int32
 	halted    atomic.Bool
@@ -58,33 +58,33 @@ func (p *parent) balance(ctx context.Context, v *view, unwell map[group.ID]bool,
 		return
 	}
 	var moves []plannedMove
-	p.wantedCells, moves = p.balancer.decide(v)
+	p.wantedCells, p.wantedRealmCells, moves = p.balancer.decideApart(v)
 	waits := func(id group.ID) bool { return unwell[id] || !v.hasVoters(directory.Quorum(v.own, id)) }
 	moves = slices.DeleteFunc(moves, func(move plannedMove) bool { return waits(move.from) || waits(move.to) })
 	if len(moves) > 0 && !slices.ContainsFunc(v.own.Quorums, (*wire.Quorum).GetCreating) {
 		p.movesLeft.Store(int32(len(moves)))
 		p.background.Go(func() { p.makeMoves(ctx, moves) })
 	} else if p.foreseen = p.balancer.periods > 0; p.foreseen {
-		cells, later := p.balancer.foreseen().decide(v)
-		p.dueCells, p.dueHomes = cells-len(stats), len(later)
+		cells, realmCells, later := p.balancer.foreseen().decideApart(v)
+		p.dueCells, p.dueHomes = cells+realmCells-len(stats), len(later)
 	}
 }
 
-// decide returns how many cells the region should have and, if it has them, the moves among them.
-func (b *balancer) decide(v *view) (wantedCells int, moves []plannedMove) {
+// decide returns how many cells of one kind the region should have and, if it has them, the moves among them.
+func (b *balancer) decide(v *view, quorums []*wire.Quorum, least int) (wantedCells int, moves []plannedMove) {
 	var withSpace []group.ID
-	for _, quorum := range v.own.Quorums {
+	for _, quorum := range quorums {
 		if id := group.ID(quorum.Group); v.leaders[id].GetShortage() == nil {
 			withSpace = append(withSpace, id)
 		}
 	}
-	cells := len(v.own.Quorums)
+	cells := len(quorums)
 	// Homes wait for the last new cell, or they would move twice.
-	if wantedCells = b.cellsWanted(cells, len(v.own.Sites)); max(wantedCells, v.leastCells()) > cells {
+	if wantedCells = b.cellsWanted(cells, len(v.own.Sites)); max(wantedCells, least) > cells {
 		return wantedCells, nil
 	}
 	slices.Sort(withSpace)
-	return wantedCells, b.arrange(withSpace, v.leastCells(), expectedSizes(v))
+	return wantedCells, b.arrange(withSpace, least, expectedSizes(v))
 }
 
 func (p *parent) makeMoves(ctx context.Context, moves []plannedMove) {
@@ -133,7 +133,8 @@ func (p *parent) describeLayout(v *view, survey *wire.Survey) *wire.Survey {
 			running++
 		}
 	}
-	survey.CellsToAdd = uint32(max(max(v.leastCells(), p.wantedCells, len(v.own.Quorums))-running, p.dueCells))
+	wanted := max(v.leastCells(), p.wantedCells) + max(v.leastRealmCells(), p.wantedRealmCells)
+	survey.CellsToAdd = uint32(max(max(wanted, len(v.own.Quorums))-running, p.dueCells))
 	survey.HomesToMove = uint32(int(p.movesLeft.Load()) + p.dueHomes)
 	survey.Foreseen = p.foreseen
 	return survey

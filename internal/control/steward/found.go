@@ -53,7 +53,7 @@ func (s *Steward) foundGroup(ctx context.Context, placed directory.Placed) error
 	if !quorum.GetCreating() || parent.Sealed {
 		return nil
 	}
-	seed := directory.Seed{ID: placed.ID, Voters: quorum.Voters}
+	seed := directory.CellSeed(quorum)
 	if quorum.Founding != nil {
 		seed = directory.ParentSeed(quorum.Voters, quorum.Founding)
 	}

@@ -56,6 +56,9 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID, opti
 	if at < 0 || from == to {
 		return fmt.Errorf("%w: there is no other cell %v", route.ErrInvalid, to)
 	}
+	if err := s.checkRealm(home, from, groups[at]); err != nil {
+		return err
+	}
 	state, err := s.homeState(ctx, from, home)
 	if err != nil {
 		return err

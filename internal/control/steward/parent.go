@@ -106,8 +106,11 @@ func (p *parent) pass(ctx context.Context) error {
 	p.surveyed.inform(v, p.stats)
 	change := p.repairer.planChange(v, p.stats)
 	p.surveys.Store(p.id, p.describeLayout(v, p.surveyed.conclude(v)))
-	if p.wantedCells > len(own.Quorums) && p.wantedCells > int(own.LeastCells) {
+	if p.wantedCells > len(CellsOf(own, "")) && p.wantedCells > int(own.LeastCells) {
 		change.LeastCells = uint32(p.wantedCells)
+	}
+	if p.wantedRealmCells > max(len(CellsOf(own, v.realm())), int(own.LeastRealmCells)) {
+		change.LeastRealmCells = uint32(p.wantedRealmCells)
 	}
 	if sites := p.repairer.scout.due(v.now); len(sites) > 0 {
 		p.background.Go(func() {

@@ -55,7 +55,7 @@ func newScout() scout {
 
 // explore asks for probes of sites that a group could use.
 func (s *scout) explore(v *view, id group.ID) {
-	regions := v.planner.Rank(v.home(id))
+	regions := v.planner.For(id).Rank(v.home(id))
 	for _, region := range regions[:min(len(regions), exploredRegions)] {
 		if s.explored[region] {
 			continue

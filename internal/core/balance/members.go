@@ -17,6 +17,7 @@ import (
 type Member struct {
 	Session              uint64
 	Name, Site, BaseSite string
+	Realm                string
 	Prefixes             []string
 	// Held and Inherited count a record that is on its way as its next owner's.
 	Capacity, Held, Inherited int
@@ -44,7 +45,7 @@ func Members(census []*wire.PoolAnswer) []*Member {
 			if m == nil {
 				m = &Member{
 					Session: part.Session, Name: part.Name, Site: part.Site, BaseSite: part.BaseSite, Prefixes: part.Prefixes,
-					In: map[int]*wire.PoolAnswer_Member{},
+					Realm: part.Realm, In: map[int]*wire.PoolAnswer_Member{},
 				}
 				members[m.Session] = m
 			}

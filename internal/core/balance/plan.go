@@ -95,7 +95,8 @@ func (p *Plan) helps(from, to *Member, records int) bool {
 // Members that are attached to the cell come first, since each further attachment costs renewals.
 func (p *Plan) Choose(from *Member, cell int, lot *wire.PoolAnswer_Lot) (best *Member, later bool) {
 	suits := func(to *Member) bool {
-		return p.helps(from, to, len(lot.Keys)) && (!lot.Inherited || to.Spare() >= len(lot.Keys)) && to.mayHold(lot.Keys)
+		inRealm := lot.Realm == "" || lot.Realm == to.Realm
+		return inRealm && p.helps(from, to, len(lot.Keys)) && (!lot.Inherited || to.Spare() >= len(lot.Keys)) && to.mayHold(lot.Keys)
 	}
 	ready := func(to *Member) bool { return from.Room > 0 && to.Room > 0 }
 	if to := p.last; p.Aim == ToShares && to != nil && to.group[0] == from.group[0] && ready(to) && suits(to) {

@@ -244,7 +244,7 @@ func (a Atlas) topology(base *topology.Topology, include func(*wire.RegionEntry,
 	var regions []topology.Region
 	roundTrips := map[string]map[string]time.Duration{}
 	for _, entry := range a.Regions() {
-		region := topology.Region{Name: entry.Name, RoundTrips: map[string]time.Duration{}}
+		region := topology.Region{Name: entry.Name, Realm: entry.Realm, RoundTrips: map[string]time.Duration{}}
 		for _, site := range a.Map(group.ID(entry.Group)).GetSites() {
 			if include(entry, site) {
 				region.Sites = append(region.Sites, topology.Site{

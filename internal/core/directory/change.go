@@ -56,7 +56,10 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		Cells:         upsert(old.Cells, change.Cells, func(cell uint64) uint64 { return cell }),
 		ListsAllCells: old.ListsAllCells || change.ListsAllCells,
 		Quotas:        cmp.Or(change.Quotas, old.Quotas),
+
+		LeastRealmCells: max(old.LeastRealmCells, change.LeastRealmCells),
 	}
+	keepRealms(old, next)
 	if len(change.Turn) > 0 {
 		next.Turn = change.Turn
 	}

@@ -73,7 +73,7 @@ func SiteEntry(site topology.Site) *wire.SiteEntry {
 
 // RegionEntry is an active region as the root's map holds it.
 func RegionEntry(id group.ID, region topology.Region) *wire.RegionEntry {
-	entry := &wire.RegionEntry{Group: uint64(id), Name: region.Name}
+	entry := &wire.RegionEntry{Group: uint64(id), Name: region.Name, Realm: region.Realm}
 	for _, name := range slices.Sorted(maps.Keys(region.RoundTrips)) {
 		entry.RoundTrips = append(entry.RoundTrips, &wire.RegionEntry_RoundTrip{Region: name, Nanoseconds: int64(region.RoundTrips[name])})
 	}

@@ -46,7 +46,7 @@ func (s *State) members(pool string) (members []*wire.PoolAnswer_Member) {
 			found[c.id] = &wire.PoolAnswer_Member{
 				Session: uint64(c.id), Name: c.Controller.Name, Site: c.Controller.Site, BaseSite: c.Controller.BaseSite(),
 				Prefixes: c.Controller.Prefixes, Capacity: c.TotalCapacity, Held: uint32(c.held), Inherited: uint32(c.inherited),
-				Draining: c.Draining, Unfit: s.Unfit != nil && s.Unfit(c.id),
+				Realm: c.Controller.Realm, Draining: c.Draining, Unfit: s.Unfit != nil && s.Unfit(c.id),
 			}
 			members = append(members, found[c.id])
 		}
@@ -128,7 +128,7 @@ func (s *State) pageOfLots(pool string, source *wire.PoolQuery_Source, most int,
 		if !s.mayBalance(lot) || r.displaced() && returning[r.origin] {
 			return true
 		}
-		described := &wire.PoolAnswer_Lot{Keys: []string{r.key}, Fence: uint64(r.fence), Position: r.position, Inherited: s.inheritedLot(r, lot)}
+		described := &wire.PoolAnswer_Lot{Realm: s.saved.Realm, Keys: []string{r.key}, Fence: uint64(r.fence), Position: r.position, Inherited: s.inheritedLot(r, lot)}
 		for _, mate := range lot {
 			if mate != r {
 				described.Keys = append(described.Keys, mate.key)

@@ -30,8 +30,13 @@ func (s *State) covers(prefix, key string) bool {
 	return strings.HasPrefix(key, prefix) || s.has(tenantPrefixes) && limits.Covers(prefix, key)
 }
 
-// mayHold reports whether a session's prefixes cover all of some records.
+// mayHold reports whether a session may be given records that it has not asked for.
 func (s *State) mayHold(c *session, records ...*record) bool {
+	return s.inRealm(c) && s.mayAskFor(c, records...)
+}
+
+// mayAskFor reports whether a session's prefixes cover all of some records.
+func (s *State) mayAskFor(c *session, records ...*record) bool {
 	return !slices.ContainsFunc(records, func(r *record) bool { return !s.allows(c.Controller, r.key) })
 }
 
@@ -45,7 +50,7 @@ func (s *State) recertify(c *session, prefixes []string) {
 	}
 	s.unsaved.session(c.id)
 	for _, r := range c.awaited() {
-		s.turnAway(r, false, func(w waiter) bool { return w.session == c && !s.mayHold(c, r) })
+		s.turnAway(r, false, func(w waiter) bool { return w.session == c && !s.mayAskFor(c, r) })
 	}
 	for _, r := range s.outside(c) {
 		s.recallOutside(r)
@@ -54,8 +59,8 @@ func (s *State) recertify(c *session, prefixes []string) {
 
 // confine does what recertify does for one record, whoever holds or awaits it.
 func (s *State) confine(r *record) {
-	s.turnAway(r, false, func(w waiter) bool { return !s.mayHold(w.session, r) })
-	if r.held() && !s.mayHold(r.owner.session, r) {
+	s.turnAway(r, false, func(w waiter) bool { return !s.mayAskFor(w.session, r) })
+	if r.held() && !s.mayAskFor(r.owner.session, r) {
 		s.recallOutside(r)
 	}
 }
@@ -68,7 +73,7 @@ func (s *State) recallOutside(r *record) {
 
 func (s *State) outside(c *session) (records []*record) {
 	c.records.Ascend(func(r *record) bool {
-		if !s.mayHold(c, r) {
+		if !s.mayAskFor(c, r) {
 			records = append(records, r)
 		}
 		return true

@@ -155,6 +155,7 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		c.Renewal = operation.Renewal
 		s.recertify(c, controller.Prefixes)
 	}
+	s.noteRealm(c, operation, controller)
 	s.noteUse(c, operation.Opening)
 	s.noteOpening(c, operation)
 	return c, &wire.Result{Attachment: c.Attachment, Fresh: fresh, Newest: c.Newest}

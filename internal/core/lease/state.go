@@ -152,6 +152,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 		s.setShortage(command.Shortage)
 	}
 	s.setQuotas(command.Quotas)
+	s.setRealm(command.Realm)
 	s.applyKeeps(command)
 	s.expire(command.Expire)
 	if command.Deal != nil {

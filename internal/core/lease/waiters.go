@@ -43,7 +43,7 @@ func (r *record) awaitedBy(c *session) bool {
 // takesWhole reports whether a controller that queues for one record of a lot gets all. Only an
 // heir, or one that queues for them too, would know what to do with the rest.
 func (s *State) takesWhole(w waiter, lot []*record) bool {
-	if len(lot) > 1 && w.inherits(lot[0]) && s.mayHold(w.session, lot...) {
+	if len(lot) > 1 && w.inherits(lot[0]) && s.mayAskFor(w.session, lot...) {
 		return true
 	}
 	return len(w.waits) >= len(lot) && s.holdsTogether(lot) && !slices.ContainsFunc(lot, func(r *record) bool { return !r.awaitedBy(w.session) })
@@ -123,7 +123,7 @@ func (s *State) grantLot(lot []*record, to claim) {
 		return !w.recall && w.session != to.session && (!s.has(finalRevokes) || !s.takesWhole(w, lot))
 	})
 	for _, r := range lot {
-		if s.mayHold(to.session, r) && !slices.Contains(letIn, r) {
+		if s.mayAskFor(to.session, r) && !slices.Contains(letIn, r) {
 			s.pass(r, to)
 		} else if r.gathering || r.owner.session != nil {
 			s.vacate(r, true)

@@ -28,6 +28,8 @@ type Spec struct {
 	Binary string
 	// Sites counts the sites of each region. Regions are named r0, r1, ... and sites r0-s0, r0-s1, ...
 	Sites []int
+	// Realms names those of the first regions. An empty name is none.
+	Realms []string
 	// RoundTrips is what the topology says of each pair of regions; by default, one millisecond.
 	RoundTrips [][]time.Duration
 	// Customize changes the settings of the generated topology.
@@ -70,6 +72,9 @@ func (s Spec) topology(ports *portRange) (*topology.Topology, error) {
 	regions := make([]topology.Region, len(s.Sites))
 	for r, count := range s.Sites {
 		regions[r] = topology.Region{Name: RegionName(r), RoundTrips: map[string]time.Duration{}}
+		if r < len(s.Realms) {
+			regions[r].Realm = s.Realms[r]
+		}
 		for other := range s.Sites {
 			if other != r {
 				regions[r].RoundTrips[RegionName(other)] = s.roundTrip(r, other)

@@ -127,7 +127,7 @@ func New(config Config) *Server {
 	g.inviter = invitations.New(invitations.Config{
 		Site: config.Site, Network: config.Network, Topology: config.Topology, Caller: config.Caller, Invited: g.invited,
 	})
-	node := standbys.Config{Site: config.Site, Network: config.Network, Topology: config.Topology, Caller: config.Caller}
+	node := standbys.Config{Site: config.Site, Network: config.Network, Topology: config.Topology, Caller: config.Caller, Maps: config.Maps}
 	g.surveyor = standbys.NewSurveyor(node)
 	g.reporter = standbys.NewReporter(node)
 	config.Network.Handle(transport.KindStandby, g.handleMessage)

@@ -25,6 +25,7 @@ func (g *Server) report(sessions []*session, now time.Time) {
 func (s *session) member(now time.Time) *wire.PoolMember {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.reviewRealm()
 	if !s.standsBy() || !s.live(now) {
 		return nil
 	}

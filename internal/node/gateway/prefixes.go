@@ -37,6 +37,7 @@ func (s *session) certify(who caller) {
 	s.certifier = certifier{who.share.Place(), who.Withdrawn}
 	if known := s.certified.Load(); known == nil || !who.IsOperator() && !slices.Equal(known.Prefixes[1:], who.Prefixes) {
 		described := proto.CloneOf(s.controller)
+		described.Realm = s.realm()
 		if !who.IsOperator() {
 			described.Prefixes = append([]string{noKey}, who.Prefixes...)
 		}

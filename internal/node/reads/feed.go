@@ -58,6 +58,10 @@ type feed struct {
 	// homes, and how many of the root's have been looked at, belong to the call's goroutine.
 	homes     map[string]bool
 	rootHomes int
+	// So do these of a backup's feed: the realm that it is for, each home's, and whether some home's is not known yet.
+	realm     *string
+	realms    map[string]string
+	undecided bool
 
 	mu sync.Mutex
 	// joining has, for each cell that is being asked, the homes that its next query adds.
@@ -140,6 +144,9 @@ func (f *feed) startNewHomes(ctx context.Context) (listedAt time.Time, _ error) 
 	_, listedAt = f.listing.times()
 	homes, err := f.admit(f.knownHomes(), &kestrelv1.FeedRequest{})
 	f.start(ctx, homes)
+	if f.undecided {
+		listedAt = f.began
+	}
 	return listedAt, err
 }
 
@@ -148,7 +155,7 @@ func (f *feed) open(ctx context.Context, request *kestrelv1.FeedRequest) (_ []*f
 	if f.prefix, err = limits.CanonicalPrefix(request.Prefix); err != nil {
 		return nil, failure.OfInput(err)
 	}
-	if err := f.checkOwnersOnly(); err != nil {
+	if err := cmp.Or(f.checkOwnersOnly(), f.checkRealm(request)); err != nil {
 		return nil, err
 	}
 	first := limits.FirstHome(f.prefix)
@@ -202,8 +209,9 @@ func (f *feed) admit(names []string, request *kestrelv1.FeedRequest) (homes []*f
 	for _, name := range request.FromNowHomes {
 		fromNow[name] = true
 	}
+	f.reviewRealms()
 	for _, name := range names {
-		if f.homes[name] {
+		if f.homes[name] || !f.wants(name) {
 			continue
 		}
 		h, err := f.newHome(name, request.Cursor[name], request.FromNow || fromNow[name])

@@ -40,11 +40,13 @@ type fedHome struct {
 	// cell is where the home last caught up. toldRegion is the last that a backup was given.
 	cell       group.ID
 	toldRegion string
+	// realm is the home's, if the root's map had it when the feed took it up.
+	realm string
 }
 
 func (f *feed) newHome(name, position string, fromNow bool) (*fedHome, error) {
 	names, _ := limits.Opens(f.prefix, name)
-	h := &fedHome{feed: f, name: name, keys: name + "/" + names, least: leastAnswerBytes, at: &wire.FeedPosition{}}
+	h := &fedHome{feed: f, name: name, keys: name + "/" + names, least: leastAnswerBytes, at: &wire.FeedPosition{}, realm: f.realms[name]}
 	if err := f.who.MayReadKey(h.keys); err != nil {
 		return nil, err
 	}
@@ -77,7 +79,7 @@ func (h *fedHome) position() string {
 // batch makes one that takes the consumer to the home's position.
 func (h *fedHome) batch(kind kestrelv1.FeedBatch_Kind, changes []*kestrelv1.Change) *kestrelv1.FeedBatch {
 	h.told = h.at.Revision
-	return &kestrelv1.FeedBatch{Kind: kind, Home: h.name, Position: h.position(), Changes: changes, Region: h.takeRegion()}
+	return h.tellRealm(&kestrelv1.FeedBatch{Kind: kind, Home: h.name, Position: h.position(), Changes: changes, Region: h.takeRegion()})
 }
 
 // takeRegion returns the home's region if a backup has yet to be told of it.

@@ -234,5 +234,6 @@ func (s *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (
 		return nil, err
 	}
 	voters, _ := s.config.Caller.Table().Voters(answer.cell)
-	return &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: s.config.Caller.Leader(answer.cell), Voters: voters}, nil
+	realm, _ := s.realmOf(home, nil)
+	return &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: s.config.Caller.Leader(answer.cell), Voters: voters, Realm: realm}, nil
 }

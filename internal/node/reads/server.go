@@ -21,6 +21,7 @@ import (
 
 // Config is what a Server needs from its node.
 type Config struct {
+	Site     string
 	Network  transport.Network
 	Topology func() *topology.Topology
 	Caller   *route.Caller

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
@@ -26,6 +27,8 @@ type Config struct {
 	Network  transport.Network
 	Topology func() *topology.Topology
 	Caller   *route.Caller
+	// Maps may be nil, in a fleet without realms.
+	Maps interface{ Atlas() directory.Atlas }
 }
 
 // send sends a message of KindStandby, which may be lost.

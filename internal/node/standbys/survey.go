@@ -166,7 +166,7 @@ func (v *Surveyor) scope(now time.Time) []group.ID {
 		clear(v.cells)
 		return nil
 	}
-	return v.config.Caller.Table().Cells()
+	return v.withoutForeign(v.config.Caller.Table().Cells())
 }
 
 // due picks, from cells in rising order, those that are not resting and those whose turn it is.
