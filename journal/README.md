@@ -107,6 +107,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [The slowest survivor sets the pace](the-slowest-survivor.md): why the grown fleet failed over slowly.
 - [The slice, after the cure](slices-after-the-cure.md): where the time goes on 67 machines.
 - [The new layout on real machines](new-layout-on-real-machines.md): the grown fleet takes 22 s, and what stands in the way.
+- [A quarter of the grown fleet](a-quarter-of-the-fleet.md): what grows with the fleet, and the bottleneck followed on real machines.
 
 ## Voters and homes
 
@@ -117,6 +118,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Placing voters by what machines have](placing-by-capacity.md): one sum, slow machines, and the forecast of a region's loss.
 - [Choosing voters in a large region](ranking-candidates.md): a planner that is not quadratic.
 - [Repairing groups, and spreading the maps](repair.md): replacing lost voters.
+- [News of voters](news-of-voters.md): why a fleet that keeps moving voters no longer tells every node at once.
 - [Changing voters without losing the majority](changing-voters.md): splits in the middle of a change.
 - [A cluster's number of voters never changes](fixed-quorum-size.md): why only a restore resizes.
 - [Moving a home](moving-a-home.md): who finishes or undoes a move.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"example.com/kestrel/internal/wire"
@@ -40,6 +41,20 @@ func Patched(old *wire.Map, patch *wire.MapPatch) (*wire.Map, error) {
 		return nil, ErrMisfit
 	}
 	return next, nil
+}
+
+// OnlyVotersChanged reports whether a later atlas differs in nothing but the voters of its groups.
+func OnlyVotersChanged(old, next Atlas) bool {
+	return slices.EqualFunc(old, next, func(old, next *wire.Map) bool {
+		if old == next {
+			return true
+		}
+		a, b := shallowCopy(old), shallowCopy(next)
+		a.Version, a.Quorums, b.Quorums = b.Version, nil, nil
+		return proto.Equal(a, b) && slices.EqualFunc(old.Quorums, next.Quorums, func(a, b *wire.Quorum) bool {
+			return a.Group == b.Group && a.Creating == b.Creating
+		})
+	})
 }
 
 func shallowCopy(m *wire.Map) *wire.Map {

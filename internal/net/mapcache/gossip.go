@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
@@ -21,8 +23,13 @@ const (
 	comparePeriod = 2 * time.Second
 	// announceGap is the least time between two announcements of news to all neighbours.
 	announceGap = 200 * time.Millisecond
+	// Voters change all the time in a large fleet, and a node that misses one is redirected. So after routineBurst
+	// announcements of nothing else, they are routineGap apart.
+	routineBurst, routineGap = 5, time.Second
 	// wantGap is how long a node waits for a map before it asks another site for that version.
 	wantGap = time.Second
+	// smallPatches is how many bytes of patches travel in a datagram, which needs no connection.
+	smallPatches = transport.MaxDatagram - 20
 	// savePeriod is the least time between two writes of the cache, unless its sites or retired cells have changed.
 	savePeriod = 10 * time.Second
 )
@@ -75,6 +82,8 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 	timer := time.NewTimer(rand.N(comparePeriod))
 	defer timer.Stop()
 	announce, saved := !g.cache.Atlas().Complete(), time.Time{}
+	announced, routine := g.cache.Atlas(), rate.NewLimiter(rate.Every(routineGap), routineBurst)
+	var routineDue <-chan time.Time
 	var fleet *topology.Topology
 	var sites []string
 	for turn := 0; ; turn++ {
@@ -82,6 +91,7 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 			fleet, sites = now, neighbours(now.Edited(func(site *topology.Site) bool { return !site.Awaited || site.Name == g.site }), g.site)
 		}
 		if announce {
+			announced, routineDue = g.cache.Atlas(), nil
 			for _, site := range sites {
 				g.sendVersions(site, false)
 			}
@@ -91,10 +101,15 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 		case <-ctx.Done():
 			return
 		case <-g.news:
+			if announce = !directory.OnlyVotersChanged(announced, g.cache.Atlas()); !announce && routineDue == nil {
+				routineDue = time.After(routine.Reserve().Delay())
+			}
 			// After a power cut, nodes with old addresses could not find each other, and would not know of a recovery.
-			if announce = true; !sameOutline(onDisk, g.cache.Atlas()) {
+			if !sameOutline(onDisk, g.cache.Atlas()) {
 				save()
 			}
+		case <-routineDue:
+			announce = true
 		case <-g.Revocations.news:
 			announce = true
 		case <-timer.C:
@@ -157,7 +172,12 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 				answer.Maps = append(answer.Maps, m)
 			}
 		}
-		g.send(from, transport.LaneBulk, answer)
+		lane := transport.LaneBulk
+		// A second request names no base, so it is answered over TCP.
+		if len(answer.Maps) == 0 && answer.SizeVT() <= smallPatches {
+			lane = transport.LaneDatagram
+		}
+		g.send(from, lane, answer)
 	}
 	if len(message.Versions) == 0 {
 		return

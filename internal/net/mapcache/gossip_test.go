@@ -59,7 +59,7 @@ func TestMapsSpreadPastADarkRegionAndAreSaved(t *testing.T) {
 		var transfers atomic.Int64
 		dark.Store(true)
 		hub.Drop(func(m transporttest.Message) bool {
-			if m.Lane == transport.LaneBulk {
+			if message := (&wire.DirectoryMessage{}); message.UnmarshalVT(m.Payload) == nil && message.Swap == 0 && len(message.Maps)+len(message.Patches) > 0 {
 				transfers.Add(1)
 			}
 			return dark.Load() && (fleet.RegionOf(m.From) == "r0") != (fleet.RegionOf(m.To) == "r0")
