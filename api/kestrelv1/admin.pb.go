@@ -1278,6 +1278,8 @@ type GroupStatus struct {
 	// How many more voters it can lose. Negative without a majority.
 	Slack    int32 `protobuf:"varint,8,opt,name=slack,proto3" json:"slack,omitempty"`
 	Creating bool  `protobuf:"varint,9,opt,name=creating,proto3" json:"creating,omitempty"`
+	// The one of six voters that keeps no records.
+	Witness string `protobuf:"bytes,600,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The rest is for cells. The counts are zero unless has_counts is set.
 	Homes       []string `protobuf:"bytes,10,rep,name=homes,proto3" json:"homes,omitempty"`
 	MovingHomes []string `protobuf:"bytes,11,rep,name=moving_homes,json=movingHomes,proto3" json:"moving_homes,omitempty"`
@@ -1389,6 +1391,13 @@ func (x *GroupStatus) GetCreating() bool {
 		return x.Creating
 	}
 	return false
+}
+
+func (x *GroupStatus) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
 }
 
 func (x *GroupStatus) GetHomes() []string {
@@ -3335,7 +3344,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\fNO_LARGE_UDP\x10\x02\x12\n" +
 	"\n" +
 	"\x06NO_TCP\x10\x03B\x06\n" +
-	"\x04_bbr\"\x8c\x05\n" +
+	"\x04_bbr\"\xa7\x05\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.kestrel.v1.GroupStatus.KindR\x04kind\x12\x16\n" +
@@ -3345,7 +3354,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x06absent\x18\x06 \x03(\tR\x06absent\x12\x18\n" +
 	"\ajoining\x18\a \x03(\tR\ajoining\x12\x14\n" +
 	"\x05slack\x18\b \x01(\x05R\x05slack\x12\x1a\n" +
-	"\bcreating\x18\t \x01(\bR\bcreating\x12\x14\n" +
+	"\bcreating\x18\t \x01(\bR\bcreating\x12\x19\n" +
+	"\awitness\x18\xd8\x04 \x01(\tR\awitness\x12\x14\n" +
 	"\x05homes\x18\n" +
 	" \x03(\tR\x05homes\x12!\n" +
 	"\fmoving_homes\x18\v \x03(\tR\vmovingHomes\x12\x1d\n" +

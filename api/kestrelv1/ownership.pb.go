@@ -4384,7 +4384,8 @@ type LocateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Sites.
-	Leader string   `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Those that keep the records. A witness is left out.
 	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The realm in which the key's home stays, if any.
 	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`

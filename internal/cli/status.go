@@ -163,7 +163,7 @@ func writeForecasts(table io.Writer, regions []*kestrelv1.RegionStatus) {
 }
 
 func writeGroups(table io.Writer, groups []*kestrelv1.GroupStatus, only string, all bool) {
-	fmt.Fprintln(table, "\nGROUP\tREGION\tLEADER\tSLACK\tHOMES\tRECORDS\tVOTERS (!absent, +joining)")
+	fmt.Fprintln(table, "\nGROUP\tREGION\tLEADER\tSLACK\tHOMES\tRECORDS\tVOTERS (!absent, +joining, ~witness)")
 	hidden := 0
 	if !all || only != "" {
 		groups, hidden = overview.Notable(groups, only)
@@ -171,10 +171,14 @@ func writeGroups(table io.Writer, groups []*kestrelv1.GroupStatus, only string, 
 	for _, g := range groups {
 		var voters []string
 		for _, site := range g.Voters {
+			marks := ""
 			if slices.Contains(g.Absent, site) {
-				site = "!" + site
+				marks = "!"
 			}
-			voters = append(voters, site)
+			if site == g.Witness {
+				marks = "~" + marks
+			}
+			voters = append(voters, marks+site)
 		}
 		for _, site := range g.Joining {
 			voters = append(voters, "+"+site)

@@ -346,9 +346,11 @@ type Envelope struct {
 	Lacking  []uint64 `protobuf:"varint,151,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	Supplied []*Entry `protobuf:"bytes,152,rep,name=supplied,proto3" json:"supplied,omitempty"`
 	// For a cell's leader: records that have been read while they wait for their deal.
-	Wanted        []string `protobuf:"bytes,170,rep,name=wanted,proto3" json:"wanted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wanted []string `protobuf:"bytes,170,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// From a leader to a witness: the membership, as of an entry that is committed. From format 8.
+	WitnessCheckpoint *Checkpoint `protobuf:"bytes,600,opt,name=witness_checkpoint,json=witnessCheckpoint,proto3" json:"witness_checkpoint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -545,6 +547,13 @@ func (x *Envelope) GetSupplied() []*Entry {
 func (x *Envelope) GetWanted() []string {
 	if x != nil {
 		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Envelope) GetWitnessCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.WitnessCheckpoint
 	}
 	return nil
 }
@@ -1486,7 +1495,9 @@ type ReplicaStatus struct {
 	// The site keeps the files of a replica that was odd.
 	WasOdd bool `protobuf:"varint,332,opt,name=was_odd,json=wasOdd,proto3" json:"was_odd,omitempty"`
 	// The memory that the state's keys take.
-	KeyBytes      int64 `protobuf:"varint,510,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	KeyBytes int64 `protobuf:"varint,510,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	// The replica is a witness. It has neither the state as of applied, nor the entries up to last_index.
+	Witness       bool `protobuf:"varint,600,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1724,6 +1735,13 @@ func (x *ReplicaStatus) GetKeyBytes() int64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
+}
+
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
 type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1829,7 +1847,14 @@ type Heartbeat struct {
 	// The index, own and hashing of the last comparison, unless that has found the sender to be like its group.
 	Compared *Compared `protobuf:"bytes,330,opt,name=compared,proto3" json:"compared,omitempty"`
 	// From a leader that is handing over to the receiver: where commands have lately come from.
-	Writers       []*Heartbeat_Writers `protobuf:"bytes,190,rep,name=writers,proto3" json:"writers,omitempty"`
+	Writers []*Heartbeat_Writers `protobuf:"bytes,190,rep,name=writers,proto3" json:"writers,omitempty"`
+	// The sender's disk is a witness's, and last_term and last_index are the position that it has noted.
+	Witness bool `protobuf:"varint,600,opt,name=witness,proto3" json:"witness,omitempty"`
+	// From a leader: commits may wait for the witness, which should hear of each sync at once.
+	NeedsWitness bool `protobuf:"varint,601,opt,name=needs_witness,json=needsWitness,proto3" json:"needs_witness,omitempty"`
+	// To a witness: the last entry of this term that the sender has synced, and from a leader, that most full voters have.
+	Synced        uint64 `protobuf:"varint,602,opt,name=synced,proto3" json:"synced,omitempty"`
+	Backed        uint64 `protobuf:"varint,603,opt,name=backed,proto3" json:"backed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2282,6 +2307,34 @@ func (x *Heartbeat) GetWriters() []*Heartbeat_Writers {
 		return x.Writers
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
+}
+
+func (x *Heartbeat) GetNeedsWitness() bool {
+	if x != nil {
+		return x.NeedsWitness
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSynced() uint64 {
+	if x != nil {
+		return x.Synced
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetBacked() uint64 {
+	if x != nil {
+		return x.Backed
+	}
+	return 0
 }
 
 // History is what a disk from before stamps can show of whose it is.
@@ -2855,9 +2908,11 @@ func (x *SnapshotChunk) GetKept() []byte {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       uint64                 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint64                 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Site    string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// The member is sent no entries and no state. From format 8.
+	Witness       bool `protobuf:"varint,600,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2904,6 +2959,13 @@ func (x *Member) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Member) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
 }
 
 // Membership is the replicated record of who belongs to a group.
@@ -3025,7 +3087,9 @@ type Checkpoint struct {
 	// A running hash of the entries applied, from the first of format 7 on. It is zero before that.
 	Digest uint64 `protobuf:"fixed64,200,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The index of the first entry of its term's era, or zero if that is unknown or the first era.
-	EraBegan      uint64    `protobuf:"varint,201,opt,name=era_began,json=eraBegan,proto3" json:"era_began,omitempty"`
+	EraBegan uint64 `protobuf:"varint,201,opt,name=era_began,json=eraBegan,proto3" json:"era_began,omitempty"`
+	// The state is left out, and no entries follow. From format 8.
+	Witness       bool      `protobuf:"varint,600,opt,name=witness,proto3" json:"witness,omitempty"`
 	Compared      *Compared `protobuf:"bytes,330,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3115,6 +3179,13 @@ func (x *Checkpoint) GetEraBegan() uint64 {
 		return x.EraBegan
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
 }
 
 func (x *Checkpoint) GetCompared() *Compared {
@@ -3330,7 +3401,10 @@ type Identity struct {
 	// A hash that names the machine in which the replica last started, or zero.
 	Machine uint64 `protobuf:"fixed64,205,opt,name=machine,proto3" json:"machine,omitempty"`
 	// The term of the recovery election that gave this run its seat, or zero.
-	SeatedIn      uint64 `protobuf:"varint,206,opt,name=seated_in,json=seatedIn,proto3" json:"seated_in,omitempty"`
+	SeatedIn uint64 `protobuf:"varint,206,opt,name=seated_in,json=seatedIn,proto3" json:"seated_in,omitempty"`
+	// What a witness has in place of a log: the last position that it has acknowledged.
+	NotedTerm     uint64 `protobuf:"varint,600,opt,name=noted_term,json=notedTerm,proto3" json:"noted_term,omitempty"`
+	NotedIndex    uint64 `protobuf:"varint,601,opt,name=noted_index,json=notedIndex,proto3" json:"noted_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3501,6 +3575,20 @@ func (x *Identity) GetMachine() uint64 {
 func (x *Identity) GetSeatedIn() uint64 {
 	if x != nil {
 		return x.SeatedIn
+	}
+	return 0
+}
+
+func (x *Identity) GetNotedTerm() uint64 {
+	if x != nil {
+		return x.NotedTerm
+	}
+	return 0
+}
+
+func (x *Identity) GetNotedIndex() uint64 {
+	if x != nil {
+		return x.NotedIndex
 	}
 	return 0
 }
@@ -4073,7 +4161,9 @@ type ReplicaStatus_Peer struct {
 	// Whether the site is heard, and is behind or has no room for more of the log.
 	Lagging bool `protobuf:"varint,7,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// Whether it is heard, and its disk is used up or has lately had no room for a copy of the state.
-	Exhausted     bool `protobuf:"varint,8,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	Exhausted bool `protobuf:"varint,8,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// Whether its seat is a witness's.
+	Witness       bool `protobuf:"varint,600,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4164,6 +4254,13 @@ func (x *ReplicaStatus_Peer) GetExhausted() bool {
 	return false
 }
 
+func (x *ReplicaStatus_Peer) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
+}
+
 type Heartbeat_Writers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -4220,7 +4317,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\xcb\b\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x11wire/permit.proto\"\x95\t\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
@@ -4248,7 +4345,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"frame_copy\x18\x96\x01 \x01(\v2\x15.kestrel.wire.RequestR\tframeCopy\x12\x19\n" +
 	"\alacking\x18\x97\x01 \x03(\x04R\alacking\x120\n" +
 	"\bsupplied\x18\x98\x01 \x03(\v2\x13.kestrel.wire.EntryR\bsupplied\x12\x17\n" +
-	"\x06wanted\x18\xaa\x01 \x03(\tR\x06wanted\"\xaa\x01\n" +
+	"\x06wanted\x18\xaa\x01 \x03(\tR\x06wanted\x12H\n" +
+	"\x12witness_checkpoint\x18\xd8\x04 \x01(\v2\x18.kestrel.wire.CheckpointR\x11witnessCheckpoint\"\xaa\x01\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x18\n" +
@@ -4345,7 +4443,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbd\t\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xf3\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -4376,7 +4474,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\blikeness\x18\xca\x02 \x01(\x0e2\x16.kestrel.wire.LikenessR\blikeness\x12\x1f\n" +
 	"\valike_at_ms\x18\xcb\x02 \x01(\x03R\talikeAtMs\x12\x18\n" +
 	"\awas_odd\x18\xcc\x02 \x01(\bR\x06wasOdd\x12\x1c\n" +
-	"\tkey_bytes\x18\xfe\x03 \x01(\x03R\bkeyBytes\x1a\xdc\x01\n" +
+	"\tkey_bytes\x18\xfe\x03 \x01(\x03R\bkeyBytes\x12\x19\n" +
+	"\awitness\x18\xd8\x04 \x01(\bR\awitness\x1a\xf7\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -4386,7 +4485,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\x86\x0f\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\x12\x19\n" +
+	"\awitness\x18\xd8\x04 \x01(\bR\awitness\"\xf9\x0f\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -4457,7 +4557,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04load\x18\xb2\x04 \x01(\rR\x04load\x12\x1c\n" +
 	"\tkey_bytes\x18\xfe\x03 \x01(\x03R\bkeyBytes\x123\n" +
 	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcompared\x12:\n" +
-	"\awriters\x18\xbe\x01 \x03(\v2\x1f.kestrel.wire.Heartbeat.WritersR\awriters\x1a=\n" +
+	"\awriters\x18\xbe\x01 \x03(\v2\x1f.kestrel.wire.Heartbeat.WritersR\awriters\x12\x19\n" +
+	"\awitness\x18\xd8\x04 \x01(\bR\awitness\x12$\n" +
+	"\rneeds_witness\x18\xd9\x04 \x01(\bR\fneedsWitness\x12\x17\n" +
+	"\x06synced\x18\xda\x04 \x01(\x04R\x06synced\x12\x17\n" +
+	"\x06backed\x18\xdb\x04 \x01(\x04R\x06backed\x1a=\n" +
 	"\aWriters\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bcommands\x18\x02 \x01(\rR\bcommandsB\r\n" +
@@ -4519,10 +4623,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x18.kestrel.wire.CheckpointR\n" +
 	"checkpoint\x12\x13\n" +
-	"\x04kept\x18\xb0\x04 \x01(\fR\x04kept\"6\n" +
+	"\x04kept\x18\xb0\x04 \x01(\fR\x04kept\"Q\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"\xa3\x02\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x19\n" +
+	"\awitness\x18\xd8\x04 \x01(\bR\awitness\"\xa3\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -4532,7 +4637,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
 	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12%\n" +
-	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xa5\x02\n" +
+	"\x04runs\x18Z \x03(\v2\x11.kestrel.wire.RunR\x04runs\"\xc0\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4544,7 +4649,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x06R\x06origin\x12\x17\n" +
 	"\ahold_us\x18\x06 \x01(\x04R\x06holdUs\x12\x17\n" +
 	"\x06digest\x18\xc8\x01 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tera_began\x18\xc9\x01 \x01(\x04R\beraBegan\x123\n" +
+	"\tera_began\x18\xc9\x01 \x01(\x04R\beraBegan\x12\x19\n" +
+	"\awitness\x18\xd8\x04 \x01(\bR\awitness\x123\n" +
 	"\bcompared\x18\xca\x02 \x01(\v2\x16.kestrel.wire.ComparedR\bcompared\"\xab\x01\n" +
 	"\bCompared\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x13\n" +
@@ -4559,7 +4665,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06agreed\x18\x03 \x01(\x06R\x06agreed\x12\x1f\n" +
 	"\vfence_floor\x18\x04 \x01(\x04R\n" +
-	"fenceFloor\"\xdd\x04\n" +
+	"fenceFloor\"\x9f\x05\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -4584,7 +4690,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\rheeded_proofs\x18\xcb\x01 \x01(\x04R\fheededProofs\x126\n" +
 	"\tsuspicion\x18\xcc\x01 \x01(\x0e2\x17.kestrel.wire.SuspicionR\tsuspicion\x12\x19\n" +
 	"\amachine\x18\xcd\x01 \x01(\x06R\amachine\x12\x1c\n" +
-	"\tseated_in\x18\xce\x01 \x01(\x04R\bseatedIn\"g\n" +
+	"\tseated_in\x18\xce\x01 \x01(\x04R\bseatedIn\x12\x1e\n" +
+	"\n" +
+	"noted_term\x18\xd8\x04 \x01(\x04R\tnotedTerm\x12 \n" +
+	"\vnoted_index\x18\xd9\x04 \x01(\x04R\n" +
+	"notedIndex\"g\n" +
 	"\tHighWater\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\x06R\x04site\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -4725,47 +4835,48 @@ var file_wire_group_proto_depIdxs = []int32{
 	38, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
 	10, // 14: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
 	31, // 15: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
-	6,  // 16: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
-	30, // 17: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	12, // 18: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	20, // 19: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	3,  // 20: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	13, // 21: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	12, // 22: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	34, // 23: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	17, // 24: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 25: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	1,  // 26: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
-	2,  // 27: kestrel.wire.ReplicaStatus.likeness:type_name -> kestrel.wire.Likeness
-	17, // 28: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 29: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	15, // 30: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	28, // 31: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	25, // 32: kestrel.wire.Heartbeat.compared:type_name -> kestrel.wire.Compared
-	35, // 33: kestrel.wire.Heartbeat.writers:type_name -> kestrel.wire.Heartbeat.Writers
-	16, // 34: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	4,  // 35: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 36: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	24, // 37: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	22, // 38: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	12, // 39: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	6,  // 40: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	23, // 41: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	25, // 42: kestrel.wire.Checkpoint.compared:type_name -> kestrel.wire.Compared
-	6,  // 43: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	28, // 44: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	1,  // 45: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
-	12, // 46: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	26, // 47: kestrel.wire.Proposal.comparison:type_name -> kestrel.wire.ComparisonStep
-	31, // 48: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	32, // 49: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	27, // 50: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	31, // 51: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	24, // 16: kestrel.wire.Envelope.witness_checkpoint:type_name -> kestrel.wire.Checkpoint
+	6,  // 17: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
+	30, // 18: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	12, // 19: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
+	20, // 20: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	3,  // 21: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	13, // 22: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	12, // 23: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
+	34, // 24: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	17, // 25: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 26: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	1,  // 27: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
+	2,  // 28: kestrel.wire.ReplicaStatus.likeness:type_name -> kestrel.wire.Likeness
+	17, // 29: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 30: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	15, // 31: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	28, // 32: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	25, // 33: kestrel.wire.Heartbeat.compared:type_name -> kestrel.wire.Compared
+	35, // 34: kestrel.wire.Heartbeat.writers:type_name -> kestrel.wire.Heartbeat.Writers
+	16, // 35: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	4,  // 36: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 37: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	24, // 38: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	22, // 39: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	12, // 40: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	6,  // 41: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	23, // 42: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	25, // 43: kestrel.wire.Checkpoint.compared:type_name -> kestrel.wire.Compared
+	6,  // 44: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	28, // 45: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 46: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	12, // 47: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	26, // 48: kestrel.wire.Proposal.comparison:type_name -> kestrel.wire.ComparisonStep
+	31, // 49: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	32, // 50: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	27, // 51: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	31, // 52: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }

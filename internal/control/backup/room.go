@@ -54,7 +54,7 @@ func (k *Keeper) checkRoom(ctx context.Context, s *survey, bytes map[uint64]uint
 	growths := map[string]growth{}
 	for _, placed := range s.atlas.Cells() {
 		for _, site := range placed.Voters {
-			if added := int64(bytes[placed.Group]); added > 0 {
+			if added := int64(bytes[placed.Group]); added > 0 && site != s.atlas.Witness(placed.Quorum) {
 				growths[site] = growth{growths[site].total + added, max(growths[site].largest, added)}
 			}
 		}

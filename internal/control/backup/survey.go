@@ -58,7 +58,7 @@ func (a *account) opening() string {
 // checkSurvivor refuses to pass over a disk for one that may be another cluster's.
 func (a *account) checkSurvivor() error {
 	for site, echo := range a.echoes {
-		if site != a.survivor && echo.Status.GetApplied() > 0 && a.echoes[a.survivor].Status.Unconfirmed {
+		if site != a.survivor && echo.Status.GetApplied() > 0 && !echo.Status.Witness && a.echoes[a.survivor].Status.Unconfirmed {
 			return refusef("the best replica of %v is at %s, and nothing shows that its disk, from release 0.3.0, is this cluster's: "+
 				"run admin vouch for that site if it is, and empty it if not", a.ID, a.survivor)
 		}
@@ -159,7 +159,7 @@ func (k *Keeper) ask(ctx context.Context, a *account, salvage bool, replicas fun
 	// As in an election, the most up-to-date log has every committed entry that the others have.
 	for _, site := range slices.Sorted(maps.Keys(a.echoes)) {
 		status, best := a.echoes[site].Status, a.echoes[a.survivor].GetStatus()
-		if status.GetApplied() > 0 && cmp.Or(cmp.Compare(status.LastTerm, best.GetLastTerm()), cmp.Compare(status.LastIndex, best.GetLastIndex())) > 0 {
+		if status.GetApplied() > 0 && !status.Witness && cmp.Or(cmp.Compare(status.LastTerm, best.GetLastTerm()), cmp.Compare(status.LastIndex, best.GetLastIndex())) > 0 {
 			a.survivor = site
 		}
 	}

@@ -48,7 +48,7 @@ func describeGroup(g surveyed, homes []string) *kestrelv1.GroupStatus {
 		out.Kind = kestrelv1.GroupStatus_CELL
 	}
 	if voters := probe.Voters(g.Status); len(voters) > 0 && g.Status.MembersIndex >= g.MembersIndex {
-		out.Voters = voters
+		out.Voters, out.Witness = voters, probe.Witness(g.Status)
 	}
 	if g.Status.GetLeading() {
 		out.Leader = g.Status.Leader

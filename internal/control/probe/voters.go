@@ -22,6 +22,16 @@ func Voters(status *wire.ReplicaStatus) []string {
 	return append(desired, others...)
 }
 
+// Witness is the voter that is one by a replica's account, or empty. While it is being replaced, this is the newcomer.
+func Witness(status *wire.ReplicaStatus) string {
+	for _, site := range Voters(status) {
+		if slices.ContainsFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site && p.Witness }) {
+			return site
+		}
+	}
+	return ""
+}
+
 // Able lists the voters that a replica hears and that can vote.
 func Able(status *wire.ReplicaStatus) []string {
 	return slices.DeleteFunc(Voters(status), func(site string) bool {

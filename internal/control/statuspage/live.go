@@ -17,7 +17,7 @@ import (
 const (
 	siteLegend = `<i class="up lead"></i> leads <i class="up"></i> up <i class="silent"></i> silent ` +
 		`<i class="up drained"></i> drained <i class="unasked"></i> not asked: open the region`
-	groupHeadings = `<th>Group</th><th>Region</th><th class="number">Slack</th><th>Voters (<b>leader</b>, <s>absent</s>, +joining)</th>` +
+	groupHeadings = `<th>Group</th><th>Region</th><th class="number">Slack</th><th>Voters (<b>leader</b>, <s>absent</s>, +joining, ~witness)</th>` +
 		`<th class="number">Homes</th><th class="number">Records</th><th class="number">Failed over</th>`
 	poolHeadings = `<th>Pool</th><th class="number">Controllers</th><th class="number">Records</th>` +
 		`<th class="number">Awaiting an heir</th><th class="number">Spare capacity</th>`
@@ -120,7 +120,7 @@ func groupRow(g *kestrelv1.GroupStatus) Node {
 		} else if slices.Contains(g.Absent, site) {
 			name = S(name)
 		}
-		return Group{name, Text(" ")}
+		return Group{If(site == g.Witness, Text("~")), name, Text(" ")}
 	})
 	return Tr(
 		Td(Text(g.Name)), Td(Text(g.Region)),

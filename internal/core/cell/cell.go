@@ -69,6 +69,9 @@ func (c *Cell) Receive(from string, envelope *wire.Envelope) {
 	switch {
 	case envelope.Withdrawal != nil:
 		c.onWithdrawal(from, envelope.Withdrawal)
+	case c.Witness():
+		// It knows no sessions, so its dates would be wrong.
+		c.Replica.Receive(from, envelope)
 	case envelope.Wanted != nil:
 		c.want(envelope.Wanted)
 	case envelope.Dates != nil:
@@ -97,6 +100,9 @@ func (c *Cell) advanceReplica() time.Duration {
 
 func (c *Cell) advance() time.Duration {
 	next := c.advanceReplica()
+	if c.Witness() {
+		return next
+	}
 	c.askForDates()
 	c.passOnAsked()
 	if !c.Seated() {

@@ -47,6 +47,14 @@ func (a Atlas) Root() *wire.Map { return a.Map(group.Root) }
 // Voters is how many voters the cluster's groups have, which is fixed when it is founded. It is zero without the root's map.
 func (a Atlas) Voters() int { return len(Quorum(a.Root(), group.Root).GetDesired()) }
 
+// Witness is the site that should be a group's witness, or empty. Six voters have none before format 8.
+func (a Atlas) Witness(quorum *wire.Quorum) string {
+	if a.Format() < replica.Format080 {
+		return ""
+	}
+	return group.Witness(quorum.GetDesired())
+}
+
 // Format is the one that the fleet has turned on, as far as the atlas knows.
 func (a Atlas) Format() replica.Format {
 	return max(replica.Format(a.Root().GetFormat()), replica.BaseFormat)

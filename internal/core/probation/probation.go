@@ -176,7 +176,7 @@ func (p *Probation) Screen(from string, envelope *wire.Envelope, now time.Durati
 	case now-p.ledSince >= ledFor:
 		p.unneeded = true
 	}
-	envelope.Raft, envelope.Consignments = nil, nil
+	envelope.Raft, envelope.Consignments, envelope.WitnessCheckpoint = nil, nil, nil
 	if !p.admitted {
 		envelope.RecoveryElection = nil
 	}

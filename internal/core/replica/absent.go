@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"example.com/kestrel/internal/core/replica/serving"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/wire"
@@ -12,7 +14,7 @@ func (r *Replica) TakeLost() (sites []string) {
 	if !r.Leading() || r.Starved {
 		return nil
 	}
-	return r.detector.TakeLost()
+	return slices.DeleteFunc(r.detector.TakeLost(), r.membership.WantsWitness)
 }
 
 // TellOfLost has a site's node look to its subscriptions, if one of the lost voters is among those nearest to it.
@@ -22,7 +24,7 @@ func (r *Replica) TellOfLost(site string, lost []string) {
 	for _, voter := range lost {
 		nearestLost = min(nearestLost, r.Geography.RoundTrip(region, r.Geography.RegionOf(voter)))
 	}
-	for _, voter := range r.membership.VoterSites {
+	for _, voter := range r.membership.FullSites {
 		if p := r.peer(voter); p == nil || !p.ReportedSilent() {
 			nearest = min(nearest, r.Geography.RoundTrip(region, r.Geography.RegionOf(voter)))
 		}

@@ -42,9 +42,6 @@ func (r *Replica) drain() { r.drainWithin(math.MaxInt) }
 // drainWithin leaves committed entries for later once the cycle has done so much work.
 func (r *Replica) drainWithin(budget int) {
 	a := &r.applying
-	if budget != math.MaxInt && r.awaitsBench() {
-		budget = 0
-	}
 	for r.takeReady(); len(a.batches) > 0 && r.goesOn(budget); r.takeReady() {
 		batch, resumed := a.batches[0], a.done > 0
 		for ; a.done < len(batch.Entries) && r.goesOn(budget); a.done++ {

@@ -85,5 +85,8 @@ func (r *Replica) withLastBeat(since, due time.Duration) time.Duration {
 // sparesRead reports whether a message asks a peer to confirm reads that the nearest quorum will. On a beat few reads can ride on a round,
 // and each would cost two datagrams for every follower. If an answer is lost, the heartbeats of the next tick ask them all.
 func (r *Replica) sparesRead(p *peer, message *raftpb.Message) bool {
-	return p.spare && message.GetType() == raftpb.MsgHeartbeat && len(message.Context) > 0 && r.now != r.lastTick && r.beatPeriod() > 0
+	if !p.spare || message.GetType() != raftpb.MsgHeartbeat || len(message.Context) == 0 || r.now == r.lastTick {
+		return false
+	}
+	return r.beatPeriod() > 0 || r.isWitness(p) && !r.witnessIsNeeded()
 }

@@ -180,11 +180,11 @@ func (r *Replica) hashOf(site string) uint64 {
 	return told.GetOwn()
 }
 
-// commonHash is the one that most voters have, or zero.
+// commonHash is the one that most full voters have, or zero.
 func (r *Replica) commonHash() uint64 {
 	for _, site := range r.membership.VoterSites {
 		hash := r.hashOf(site)
-		if hash != 0 && r.Majority(func(other string) bool { return r.hashOf(other) == hash }) {
+		if hash != 0 && r.membership.MostFull(func(other string) bool { return r.hashOf(other) == hash }) {
 			return hash
 		}
 	}
@@ -198,7 +198,7 @@ func (r *Replica) anyHashing() bool {
 // alike reports whether a peer has found its state to be the group's.
 func (r *Replica) alike(site string) bool {
 	p := r.peer(site)
-	return p != nil && p.Heartbeat.Compared == nil && p.Heartbeat.Applied >= r.comparison.Index
+	return p != nil && !p.Heartbeat.Witness && p.Heartbeat.Compared == nil && p.Heartbeat.Applied >= r.comparison.Index
 }
 
 // tickComparison takes the steps of a leader, and of an odd replica.
@@ -277,7 +277,7 @@ func (r *Replica) withdraw() {
 // othersSuffice reports whether a majority without this replica is sound, and is like its group.
 func (r *Replica) othersSuffice() bool {
 	return r.membership.Majority(func(replica uint64, site string) bool {
-		return r.alike(site) && r.sound(replica, site) && r.peer(site).Heartbeat.Led && !r.peer(site).Heartbeat.Lagging
+		return (r.alike(site) || r.membership.IsWitness(replica) && site != r.Site) && r.sound(replica, site) && r.peer(site).Heartbeat.Led && !r.peer(site).Heartbeat.Lagging
 	})
 }
 

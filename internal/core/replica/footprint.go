@@ -154,7 +154,7 @@ func (r *Replica) Shortage() *wire.Shortage {
 		return r.footprint.Shortage
 	}
 	var worst *wire.Shortage
-	for _, site := range r.membership.VoterSites {
+	for _, site := range r.membership.FullSites {
 		short := of(site)
 		if short == nil || !r.sound(r.membership.Seat(site), site) || short.Disk == wire.Shortage_EXHAUSTED && r.membership.Majority(
 			func(replica uint64, site string) bool {

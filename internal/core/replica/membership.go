@@ -67,7 +67,10 @@ func (r *Replica) applyChange(entry *raftpb.Entry) {
 	}
 	present := slices.Concat(next.Voters, next.Outgoing, next.Learners)
 	for _, member := range slices.Concat(old.Members, added.Members) {
-		if slices.Contains(present, member.Replica) {
+		if i := slices.IndexFunc(next.Members, func(known *wire.Member) bool { return known.Replica == member.Replica }); i >= 0 {
+			// A voter has become the witness.
+			next.Members[i] = member
+		} else if slices.Contains(present, member.Replica) {
 			next.Members = append(next.Members, member)
 		}
 	}
@@ -79,7 +82,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry) {
 	}
 	r.setMembership(next)
 	r.steering.changedAt = r.now
-	r.noteFormerVoters(old.VoterSites)
+	r.noteFormerVoters(old.FullSites)
 	r.Hurry()
 	if len(old.Outgoing) > 0 && r.leader == r.identity.Replica {
 		r.Logger.Info("voters changed", "voters", r.membership.VoterSites)
@@ -89,7 +92,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry) {
 func (r *Replica) noteFormerVoters(before []string) {
 	chronicler, ok := r.machine.(Chronicler)
 	for _, site := range before {
-		if ok && !slices.Contains(r.membership.VoterSites, site) {
+		if ok && !slices.Contains(r.membership.FullSites, site) {
 			chronicler.VoterLeft(site)
 		}
 	}

@@ -26,7 +26,7 @@ func (r *Replica) logNeeded() (wanted, awaited uint64) {
 	}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		p := r.peer(r.membership.Site(id))
-		if p == nil {
+		if p == nil || r.membership.IsWitness(id) {
 			return
 		}
 		// The follower need not be heard: it sends no heartbeat while it loads a large snapshot.
@@ -50,7 +50,7 @@ func (r *Replica) awaitedBy(p *peer, keptAfter uint64) uint64 {
 	said := p.Heartbeat
 	index := said.LastIndex
 	switch {
-	case !r.advances(p), said.CopyIndex == nil && !said.Lagging:
+	case !r.advances(p), said.Witness, said.CopyIndex == nil && !said.Lagging:
 		return math.MaxUint64
 	case said.GetCopyIndex() > 0:
 		index = said.GetCopyIndex()

@@ -73,6 +73,11 @@ func (r *Replica) enqueue(message *raftpb.Message) {
 		return
 	case raftpb.MsgSnap:
 		p.announcedAt, message.Index = r.now, new(message.GetSnapshot().GetMetadata().GetIndex())
+		fallthrough
+	case raftpb.MsgApp:
+		if r.membership.IsWitness(message.GetTo()) {
+			return
+		}
 	}
 	p.appends.Add(message)
 }
@@ -124,7 +129,8 @@ func (r *Replica) planBatches() {
 	if staying := slices.DeleteFunc(slices.Clone(voters), func(p *peer) bool { return r.Drained(p.Site) }); len(staying) >= needed {
 		voters = staying
 	}
-	r.planRelay(voters)
+	voters = r.planWitness(voters, needed)
+	r.planRelay(slices.DeleteFunc(slices.Clone(voters), r.isWitness))
 	r.steering.quorumRoundTrip = 0
 	if needed > 0 && len(voters) >= needed && len(r.membership.Outgoing) == 0 {
 		// Sites may be nearer than the topology says, as on one machine. Nothing should wait for that.
@@ -141,7 +147,10 @@ func (r *Replica) planBatches() {
 }
 
 // slack is how long entries may wait on their way to a voter of the nearest quorum. The rest of
-// the time that it has to spare is for its sync.
+// the time that it has to spare is for its sync. None has any while a witness waits to hear of that.
 func (r *Replica) slack(distance time.Duration) time.Duration {
+	if r.steering.countsOnWitness {
+		return 0
+	}
 	return min(max(r.steering.quorumRoundTrip-distance, 0)*2/3, maxBatchDelay)
 }

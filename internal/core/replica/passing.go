@@ -5,18 +5,16 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"example.com/kestrel/internal/core/replica/detector"
 )
 
-// A failover goes at the pace of the quickest voters that can carry it. See journal/six-voters.md.
+// A failover goes at the pace of the quickest voters that can carry it. See journal/witness.md.
 //
 // Before the election, a tired voter leaves the lead and the heirs' values to a fresher one of its region. In the burst,
 // a leader with a voter to spare passes over its slowest follower: heirs send it no copies, it gets no log, and its
 // subscribers go elsewhere. It catches up afterwards, from the log.
 //
-// Say that B1 leads B2, C1 and C2, and that C2 still lacks an entry 0.4 s after its commit. The other three save the rest of
+// Say that the spread is 1-2-2, that B1 leads B2, C1 and C2, and that C2 still lacks an entry 0.4 s after its commit. The other three save the rest of
 // the burst. If C1 then falls silent, or commits stand still, C2 is sent its backlog at once.
 
 // tiredness is how short of processor time a replica's node is.
@@ -45,7 +43,7 @@ type passing struct {
 func (r *Replica) noteTiredness() {
 	s := &r.passing
 	missed := !r.Leading() && !r.detector.LedWithin(detector.LateAfter)
-	if (missed || r.now-r.election.termAt < benchTakes) && r.outpaced() {
+	if (missed || r.now-r.election.termAt < dealTakes) && r.outpaced() {
 		s.asideUntil = r.now + asideFor
 	}
 	if missed {
@@ -86,13 +84,6 @@ func (r *Replica) outpaced() bool {
 // standsAside reports whether a follower leaves its subscribers to the others.
 func (r *Replica) standsAside() bool {
 	return r.leader != r.identity.Replica && r.now < r.passing.asideUntil || r.passedOver()
-}
-
-// awaitsBench reports whether a follower that stands aside puts off applying. Until the lost leader is benched, every commit waits
-// for this one's answer, and the deal would take it long.
-func (r *Replica) awaitsBench() bool {
-	return r.now-r.election.termAt < benchTakes && len(r.membership.VoterSites) == 6 && r.role == raft.StateFollower &&
-		r.now < r.passing.asideUntil && !r.passedOver()
 }
 
 // passedOver reports whether the leader keeps the log from this replica.
@@ -150,7 +141,7 @@ func (r *Replica) slowestFollower() *peer {
 	var last, tired *peer
 	alone := true
 	for _, p := range r.peers {
-		if !r.membership.Votes(p.Heartbeat.Replica) || !r.sound(p.Heartbeat.Replica, p.Site) || p.following.saved == 0 {
+		if !r.membership.Votes(p.Heartbeat.Replica) || !r.sound(p.Heartbeat.Replica, p.Site) || p.following.saved == 0 || r.isWitness(p) {
 			continue
 		}
 		if last == nil || p.following.saved < last.following.saved {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -8,6 +10,23 @@ import (
 
 // logEnd names the last entry of a log.
 type logEnd struct{ term, index uint64 }
+
+// compare is positive if the log is better than another, as an election goes.
+func (e logEnd) compare(other logEnd) int {
+	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index))
+}
+
+func (e logEnd) before(other logEnd) bool { return e.compare(other) < 0 }
+
+func later(a, b logEnd) logEnd {
+	if a.before(b) {
+		return b
+	}
+	return a
+}
+
+// noted is the end of the log, with what is not synced yet.
+func (r *Replica) noted() logEnd { return cmp.Or(r.unsynced, r.logEnd()) }
 
 func (r *Replica) logEnd() logEnd {
 	term, index := r.log.Last()

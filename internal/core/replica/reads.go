@@ -20,7 +20,7 @@ func (r served) HasLeader() bool { return r.hasLeader() }
 // Leaving reports whether those who wait here for news should go elsewhere: the replica is leaving
 // its group, is behind it, or is cut off from it.
 func (r served) Leaving() bool {
-	return r.resigned || r.odd() || !r.seated() || r.detector.Stalled() || r.detector.Behind() || r.cutOff() || r.standsAside()
+	return r.resigned || r.Witness() || r.odd() || !r.seated() || r.detector.Stalled() || r.detector.Behind() || r.cutOff() || r.standsAside()
 }
 
 // cutOff reports whether the replica has had no leader and no majority for longer than an election takes.

@@ -36,6 +36,8 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		reply := r.newReply(c, wire.Reply_OK, nil)
 		reply.Status = r.Status()
 		r.Network.Reply(from, PathRequest, reply)
+	case r.Witness():
+		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case request.Snapshot != nil && request.Stale && r.hasState():
 		c.Bulk = true
 		r.onSnapshotRequest(c, request.Snapshot, true)
@@ -108,7 +110,7 @@ func (r *Replica) newReply(c serving.Caller, outcome wire.Reply_Outcome, body []
 	}
 	r.streams.Describe(reply, r.credit())
 	if c.MembersIndex < r.membership.Index {
-		reply.Voters = r.membership.VoterSites
+		reply.Voters = r.membership.FullSites
 	}
 	return reply
 }

@@ -19,6 +19,9 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 	if message.GetTo() != r.identity.Replica || r.snapshots.founding() || r.sheds(message) {
 		return
 	}
+	if r.Witness() && !r.witnessTakes(message) {
+		return
+	}
 	sender := r.peer(from)
 	if sender == nil || r.acrossFork(sender, message) {
 		return

@@ -120,7 +120,7 @@ func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvag
 	s := &r.snapshots
 	id := request.View
 	if id == 0 {
-		if !r.hasState() || s.fetch != nil && s.fetch.staged {
+		if !r.hasState() || r.Witness() || s.fetch != nil && s.fetch.staged {
 			return nil
 		}
 		if len(s.views) == maxViews {

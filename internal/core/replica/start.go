@@ -84,14 +84,19 @@ func (r *Replica) assemble(identity *wire.Identity, now time.Duration) {
 	r.log = raftlog.New(r.Disk.ReadLog)
 	r.writer = raftlog.NewWriter(r.save)
 	r.detector = detector.New(r.Site, r.writer)
-	r.server = serving.New(served{r}, r.machine)
-	r.server.Panicked = r.ReadPanicked
+	r.newServer()
 	r.sender = replication.NewSender(replicated{r}, r.ChunkBytes)
 	r.inbox = replication.NewInbox(replicated{r}, r.log, r.WriteBytes)
 	r.SetTime(now)
 	r.lastTick = now - TickPeriod
 	r.election.lostAt = now
 	r.strainedAt = longAgo
+}
+
+func (r *Replica) newServer() {
+	r.server = serving.New(served{r}, r.machine)
+	r.server.Panicked = r.ReadPanicked
+	r.server.SetTime(r.now)
 }
 
 // Found gives an empty replica the state that every founder of the group starts from, and calls
@@ -112,12 +117,17 @@ func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 	}
 	r.machine.Save()
 	checkpoint := &wire.Checkpoint{Index: foundingIndex, Term: 1, Membership: founding, Format: uint32(BaseFormat)}
-	// The state is staged like a snapshot, so a message that arrives meanwhile finds an empty replica.
-	r.snapshots.fetch = &fetch{staged: true}
-	write := StateWrite{Generation: r.identity.Generation + 1, Clear: true, Changes: r.table.take(), Checkpoint: checkpoint}
+	r.replaceState(r.table.take(), checkpoint, func() { r.identity.Hollow = false }, done)
+}
+
+// replaceState puts a state in place of the saved one and the log. It is staged like a snapshot, and Raft gets no message meanwhile.
+// What switching does to the identity is saved in the write that switches.
+func (r *Replica) replaceState(state []Change, checkpoint *wire.Checkpoint, switching, done func()) {
+	r.snapshots.fetch, r.snapshots.leftover = &fetch{staged: true}, leftover{}
+	write := StateWrite{Generation: r.identity.Generation + 1, Clear: true, Changes: state, Checkpoint: checkpoint}
 	r.Disk.Save(write, func() {
 		r.identity.Generation++
-		r.identity.Hollow = false
+		switching()
 		r.writer.Append(raftlog.Write{Clear: true}, func() {
 			r.snapshots.fetch = nil
 			must(r.load())
@@ -148,7 +158,9 @@ func (r *Replica) load() error {
 	} else if err := r.log.ApplySnapshot(raftSnapshot(checkpoint)); err != nil {
 		return fmt.Errorf("load the checkpoint: %w", err)
 	}
-	r.table.saved = checkpoint
+	if r.table.saved = checkpoint; checkpoint.Witness {
+		r.log.Note(r.identity.NotedTerm, r.identity.NotedIndex)
+	}
 	// The disk learns the state's size, and can drop what a snapshot replaced, with the next checkpoint.
 	r.footprint.kept, r.footprint.savedLive = 0, math.MaxInt
 	r.applied, r.appliedTerm, r.appliedOrigin, r.barrier = checkpoint.Index, checkpoint.Term, checkpoint.Origin, 0

@@ -14,7 +14,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote() && !m.Joining(r.identity.Replica),
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Desired: m.Desired, Shortage: r.Shortage(),
 	}
-	status.Trust, status.Suspicion = r.trust(), r.identity.Suspicion
+	status.Trust, status.Suspicion, status.Witness = r.trust(), r.identity.Suspicion, r.Witness()
 	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && (!r.remembers() || r.allLackCommitted())
 	status.AppliedTerm, status.WentBack = r.appliedTerm, r.evidence.WentBack()
 	status.LastTerm, status.LastIndex = r.log.Last()
@@ -30,7 +30,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	for _, site := range sites {
 		seat := m.Seat(site)
 		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site) && !m.Joining(seat)}
-		described.Joining = seat != 0 && m.Joining(seat)
+		described.Joining, described.Witness = seat != 0 && m.Joining(seat), m.IsWitness(seat)
 		if p := r.peer(site); p == nil {
 			described.Lagging, described.Exhausted = status.Lagging, r.exhausted()
 		} else if p.Heard() {
@@ -52,8 +52,11 @@ func appendNew(sites []string, site string) []string {
 	return append(sites, site)
 }
 
-// Voters returns the voting sites in rank order, and the log index of that membership.
-func (r *Replica) Voters() ([]string, uint64) { return r.membership.VoterSites, r.membership.Index }
+// Voters returns the full voters' sites in rank order, and the log index of that membership. Nobody else has a use for a witness.
+func (r *Replica) Voters() ([]string, uint64) { return r.membership.FullSites, r.membership.Index }
+
+// AllVoters includes any witness.
+func (r *Replica) AllVoters() []string { return r.membership.VoterSites }
 
 // VotersHeard yields, for each voter, for how long no heartbeat has passed one way or the other.
 func (r *Replica) VotersHeard(yield func(site string, ago time.Duration) bool) {

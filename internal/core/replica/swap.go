@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/core/replica/members"
 	"example.com/kestrel/internal/wire"
 )
@@ -15,11 +14,11 @@ import (
 // swapVoters promotes learners that have caught up. A site that takes its own place keeps every
 // working majority whole, so that goes first and alone. Only among an even number of voters
 // does it call them: a recovery election of three could commit the change and then have no majority.
-// To bench one of six needs no call either, since whoever commits that is a majority of the five.
+// To bench the witness needs no call either, since whoever commits that is a majority of the five.
 func (r *Replica) swapVoters(called uint64) {
 	plan := members.Planner{
 		Set: r.membership, Leader: r.Site, Sound: r.sound, Promotable: r.promotable, Silent: r.givenUp, SameRegion: r.sameRegion,
-		Durable: r.durable, Hinders: r.hinders,
+		Durable: r.durable,
 	}
 	next := plan.Reseat()
 	reseats := plan.Prudent(next)
@@ -29,14 +28,14 @@ func (r *Replica) swapVoters(called uint64) {
 	if !plan.Prudent(next) {
 		next = plan.Bench()
 	}
-	benchesSixth := !plan.Prudent(next) && r.FleetFormat() >= Format080
-	if benchesSixth {
-		next = plan.BenchSixth()
+	benchesWitness := !plan.Prudent(next)
+	if benchesWitness {
+		next = plan.BenchWitness()
 	}
 	switch {
 	case !plan.Prudent(next):
 	case !slices.Contains(next.Voters, r.identity.Replica) && r.handOver(0, r.membership.Desires):
-	case !reseats && !benchesSixth && !r.callVoters(next.Voters, called):
+	case !reseats && !benchesWitness && !r.callVoters(next.Voters, called):
 	case reseats && len(next.Voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):
 	default:
 		r.steering.joined = true
@@ -56,7 +55,7 @@ func (r *Replica) newcomers(next members.Swap) (runs []*wire.Run) {
 
 func (r *Replica) promotable(learner uint64) bool {
 	p := r.peer(r.membership.Site(learner))
-	return r.caughtUp(learner) && p.Heartbeat.MembersIndex >= r.membership.Index && r.now >= p.benchedUntil
+	return r.caughtUp(learner) && p.Heartbeat.MembersIndex >= r.membership.Index
 }
 
 // givenUp reports whether a voter has been silent for long enough to do without it.
@@ -65,38 +64,7 @@ func (r *Replica) givenUp(site string) bool {
 	if p == nil {
 		return false
 	}
-	return p.SilentFor() >= benchAfter && !p.Heard() && !p.BeyondLink() || site == r.election.forsaken && r.succeedsLostRegion()
-}
-
-// succeedsLostRegion reports whether a new leader of six voters has taken over from a region that is silent. It
-// benches the former leader at once, before the heirs' first writes come. Its election has shown that a majority misses that one.
-func (r *Replica) succeedsLostRegion() bool {
-	former := r.election.forsaken
-	if len(r.membership.Voters) != 6 || former == "" || r.now-r.election.forsakenAt > benchAfter || r.sameRegion(former, r.Site) {
-		return false
-	}
-	return !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return r.sameRegion(p.Site, former) && p.SilentFor() < r.Scaled(detector.HeardFor)
-	})
-}
-
-// hinders reports whether a voter has fallen seconds behind. After a region's loss, six would wait until it had caught up.
-// One that has only just appeared is behind too, and is given time.
-func (r *Replica) hinders(site string) bool {
-	p := r.peer(site)
-	return p != nil && p.Heard() && p.Heartbeat.Lagging && r.now-p.keptUpAt > benchAfter
-}
-
-// noteLaggards runs at each of a leader's ticks. A voter that has hindered must keep up for a while before it votes again.
-func (r *Replica) noteLaggards() {
-	for _, p := range r.peers {
-		switch {
-		case !p.Heard() || !p.Heartbeat.Lagging:
-			p.keptUpAt = r.now
-		case r.hinders(p.Site) && r.membership.Votes(p.Heartbeat.Replica) && len(r.membership.Voters) == 6:
-			p.benchedUntil = r.now + soundFor
-		}
-	}
+	return p.SilentFor() >= benchAfter && !p.Heard() && !p.BeyondLink()
 }
 
 func (r *Replica) durable(site string) bool {

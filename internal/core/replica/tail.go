@@ -27,7 +27,7 @@ func (r *Replica) shareTail() {
 	survivor := func(p *peer) bool {
 		// A leader that has restarted is a follower in its own term, and must get nothing in its own name.
 		return p.Heartbeat.Replica != r.leader && p.Site != r.detector.LastLeader() && p.HeardAt > r.detector.LedAt()+r.Scaled(TickPeriod) && p.Heartbeat.Term == term &&
-			r.membership.Votes(p.Heartbeat.Replica) && r.sound(p.Heartbeat.Replica, p.Site)
+			!r.isWitness(p) && r.membership.Votes(p.Heartbeat.Replica) && r.sound(p.Heartbeat.Replica, p.Site)
 	}
 	if slices.ContainsFunc(r.peers, func(p *peer) bool { return survivor(p) && r.precedes(p) }) {
 		return

@@ -54,7 +54,7 @@ func (s *site) damaged(cell int) bool {
 	l, m, d := s.w.ledgers[cell], s.members[cell], &s.damage[cell]
 	named := func(member *wire.Member) bool { return member.Site == s.name }
 	left := s.mapped[cell].index == l.membership.Index && !slices.ContainsFunc(l.membership.Members, named)
-	if left && s.images[cell] == nil || m != nil && m.core.Seated() && m.core.Applied() > d.index || s.tombstones[cell].GetIndex() > d.index ||
+	if left && s.images[cell] == nil || m != nil && m.core.Seated() && m.reached() > d.index || s.tombstones[cell].GetIndex() > d.index ||
 		l.everMembers&(1<<s.number) == 0 {
 		d.kind = intact
 	}

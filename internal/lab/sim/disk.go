@@ -133,6 +133,7 @@ func (d *disk) Append(write replica.LogWrite, done func()) {
 			d.member.site.w.delicate()
 		}
 		d.identity = write.Identity
+		d.member.ledger().noted(d.member, position{d.identity.NotedTerm, d.identity.NotedIndex})
 		if write.Clear {
 			clear(d.log)
 			maps.DeleteFunc(d.generations, func(number uint64, _ *generation) bool { return number < d.identity.Generation })

@@ -27,6 +27,8 @@ type ledger struct {
 	pages []page
 	// holders is the set of sites that have ever synced each entry.
 	holders map[position]uint64
+	// witnessed is the furthest position that each site has ever noted as a witness.
+	witnessed map[*site]position
 	// machine is the state of a cell, or a directory beside its model.
 	machine    replica.Machine
 	state      *lease.State
@@ -92,7 +94,7 @@ func (t *ledgerTable) Delete(key string) {
 func (w *world) newLedger(cell int) *ledger {
 	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, membership: &wire.Membership{}, calledAt: permit.Never}
 	l.table.values, l.sentAt = map[string][]byte{}, map[position]time.Duration{}
-	l.keysCopied = map[string]int{}
+	l.keysCopied, l.witnessed = map[string]int{}, map[*site]position{}
 	if w.directories {
 		l.machine, l.atlas = directory.NewMachine(cellID(cell)), newAtlas(cell)
 	} else {
@@ -162,7 +164,8 @@ func (l *ledger) catchUp(m *member) {
 func (l *ledger) commit(entry *raftpb.Entry) {
 	w := l.w
 	w.counts.Entries++
-	if holders := bits.OnesCount64(l.holders[position{entry.GetTerm(), entry.GetIndex()}]); holders < l.leastHolders() {
+	at := position{entry.GetTerm(), entry.GetIndex()}
+	if holders := bits.OnesCount64(l.holders[at]); holders+l.witnessOf(at) < l.leastHolders() {
 		w.fail(savedByMajority, "entry %d of cell %d was applied when %d sites had synced it", entry.GetIndex(), l.cell, holders)
 	}
 	if entry.GetTerm() > l.pages[l.last()].entry.GetTerm() {
@@ -252,6 +255,7 @@ func (l *ledger) reseats(change *raftpb.ConfChangeV2) bool {
 func (l *ledger) noteMembership(membership *wire.Membership) {
 	if membership.Index > l.membership.Index {
 		l.membership = membership
+		l.checkWitnesses()
 		for _, member := range membership.Members {
 			l.everMembers |= 1 << l.w.byName[member.Site].number
 		}
@@ -260,8 +264,12 @@ func (l *ledger) noteMembership(membership *wire.Membership) {
 }
 
 func (l *ledger) checkCheckpoint(m *member, g *generation, own bool) {
-	if !own && g.checkpoint.Index > 1 {
+	if !own && g.checkpoint.Index > 1 && !g.checkpoint.Witness {
 		l.w.counts.Snapshots++
+	}
+	if g.checkpoint.Witness {
+		l.checkWitnessCheckpoint(m, g)
+		return
 	}
 	digest := uint64(0)
 	for key, value := range g.values {

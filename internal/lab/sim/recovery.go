@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/wire"
 )
@@ -31,7 +32,7 @@ func (w *world) repair(sites []*site) {
 
 // catchingUp reports whether the disk's replica has taken back a seat, and lacks the log that goes with it.
 func (im *image) catchingUp() bool {
-	term := im.checkpoint().GetTerm()
+	term := max(im.checkpoint().GetTerm(), im.identity.GetNotedTerm())
 	for _, entry := range im.log {
 		term = max(term, entry.GetTerm())
 	}
@@ -198,6 +199,9 @@ func (w *world) unsettled() string {
 		for _, name := range desired {
 			if s := w.byName[name]; !s.working(l.cell) || !slices.Contains(l.membership.Voters, s.images[l.cell].identity.GetReplica()) {
 				return fmt.Sprintf("%s is not a working voter of cell %d", name, l.cell)
+			}
+			if w.byName[name].members[l.cell].core.Witness() != (name == group.Witness(desired)) {
+				return fmt.Sprintf("%s is the wrong kind of voter in cell %d", name, l.cell)
 			}
 		}
 	}

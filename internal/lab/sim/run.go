@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"example.com/kestrel/internal/core/group"
 )
 
 // One seed in this many runs directories.
@@ -57,9 +59,22 @@ type Outcome struct {
 // Run simulates one seed. If trace is not nil, it is told everything that happens.
 func Run(seed uint64, trace io.Writer) Outcome { return runWith(seed, trace, "") }
 
+// runWithWitness is Run for groups of six.
+func runWithWitness(seed uint64, trace io.Writer) Outcome {
+	w := newWorld(seed, trace)
+	w.shape = w.drawShape()
+	w.voters, w.resizes, w.sitesPerRegion = group.WithWitness, false, pick(w, 2, 3)
+	return w.runSeed(seed)
+}
+
 func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 	w := newWorld(seed, trace)
 	w.shape, w.bug = w.drawShape(), planted
+	return w.runSeed(seed)
+}
+
+func (w *world) runSeed(seed uint64) Outcome {
+	planted := w.bug
 	w.directories = seed%directoryEvery == 0 && planted == ""
 	w.backsUp = seed%5 == 3 && planted == ""
 	w.longLogs = seed%3 == 2 && planted == ""
@@ -136,7 +151,7 @@ func (w *world) found() {
 			w.byName[name].founds[cell] = voters
 		}
 		for _, s := range w.sites {
-			s.roster.Learn(cellID(cell), voters, 0)
+			s.roster.Learn(cellID(cell), group.Full(voters), 0)
 		}
 	}
 	for _, s := range w.sites {

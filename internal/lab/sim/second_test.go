@@ -288,12 +288,8 @@ func outlivesReboot(t *testing.T, voters []string, region int, victim string, ol
 }
 
 func TestSixVotersAtRandom(t *testing.T) {
-	eachSeed(*firstSeed, (*seedCount+3)/4, func(seed uint64) bool {
-		w := newWorld(seed, story(t))
-		w.shape = w.drawShape()
-		w.voters = 6
-		w.resizes = false
-		if err := w.playAtRandom(w.found).Err; err != nil {
+	eachSeed(*firstSeed, *seedCount, func(seed uint64) bool {
+		if err := runWithWitness(seed, story(t)).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 		return true

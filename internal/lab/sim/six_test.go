@@ -12,13 +12,23 @@ import (
 
 var sixVoters = []string{"A1", "A2", "B1", "B2", "C1", "C2"}
 
-// withSix has an owner at A3 with some records, and an heir at B3 that waits for one.
 func withSix(t *testing.T, seed uint64, act func(s scene, heir *controller)) {
+	withVoters(t, sixVoters, seed, act)
+}
+
+func spread(t *testing.T, voters []string, seed uint64, act func(s scene)) {
 	fleet := threeRegions()
-	fleet.voters, fleet.sitesPerRegion, fleet.chunkBytes = 6, 3, 2<<10
+	fleet.voters, fleet.sitesPerRegion, fleet.chunkBytes = len(voters), 3, 2<<10
 	scriptIn(t, fleet, seed, func(s scene) {
-		s.operator.desire(0, sixVoters)
-		s.await(30*time.Second, "the spread", func() bool { return s.hasVoters(sixVoters...) })
+		s.operator.desire(0, voters)
+		s.await(30*time.Second, "the spread", func() bool { return s.hasVoters(voters...) })
+		act(s)
+	})
+}
+
+// withVoters has an owner at A3 with some records, and an heir at B3 that waits for one.
+func withVoters(t *testing.T, voters []string, seed uint64, act func(s scene, heir *controller)) {
+	spread(t, voters, seed, func(s scene) {
 		owner, _ := s.owner("A3", 0)
 		s.hoard(owner, 50)
 		heir := s.waiter("B3")
@@ -33,32 +43,116 @@ func (s scene) hasVoters(names ...string) bool {
 	return len(s.cell.halves()) == 1 && len(voters) == len(names) && !slices.ContainsFunc(voters, stranger)
 }
 
-func (s scene) benchedOneOfA() bool {
-	return s.hasVoters("A1", "B1", "B2", "C1", "C2") || s.hasVoters("A2", "B1", "B2", "C1", "C2")
-}
-
 func (s scene) loseHomeOf(heir *controller) (heal func()) {
 	heal = s.network.split(s.region(0), s.sites)
 	s.awaitMoment(3*time.Second, "the grant", func() bool { return heir.holding(key) != nil })
 	return heal
 }
 
-func TestFirstWritesWaitForNoOneOfFourSurvivors(t *testing.T) {
-	for _, stopped := range []string{"B2", "C1", "C2"} {
-		withSix(t, 1, func(s scene, heir *controller) {
+func TestFirstWritesTakeOneRoundTripWithAWitness(t *testing.T) {
+	for seed := range uint64(8) {
+		withSix(t, seed, func(s scene, heir *controller) {
 			heal := s.loseHomeOf(heir)
-			s.awaitMoment(2*s.network.RoundTrip("B", "C"), "the bench", s.benchedOneOfA)
-			s.pauseSite(s.byName[stopped], 5*time.Second)
-			s.writesOnceWithin(2*s.network.RoundTrip("B", "C")+50*time.Millisecond, heir)
+			for range 2 {
+				s.writesOnceWithin(s.network.RoundTrip("B", "C")+40*time.Millisecond, heir)
+				s.runFor(3 * time.Second)
+			}
+			require.True(t, s.hasVoters(sixVoters...))
 			heal()
-			s.await(15*time.Second, "six voters", func() bool { return s.hasVoters(sixVoters...) })
+		})
+	}
+}
+
+func TestAWitnessStepsInWithinARoundTripWhenTheNearRegionIsLost(t *testing.T) {
+	for seed := range uint64(8) {
+		withSix(t, seed, func(s scene, _ *controller) {
+			owner := s.controllers[0]
+			s.network.split(s.region(1), s.sites)
+			near, far := s.network.RoundTrip("A", "B"), s.network.RoundTrip("A", "C")
+			s.writesOnceWithin(near*3/2+far+100*time.Millisecond, owner)
+			s.runFor(3 * time.Second)
+			s.writesOnceWithin(far+40*time.Millisecond, owner)
+		})
+	}
+}
+
+func TestAWitnessHasNoStateAndSavesNothingOfTheCalm(t *testing.T) {
+	withSix(t, 1, func(s scene, _ *controller) {
+		s.network.roundTrips[0][2], s.network.roundTrips[2][0] = 300*time.Millisecond, 300*time.Millisecond
+		s.runFor(2 * time.Second)
+		witness := s.byName["C2"].members[0]
+		noted, last := witness.core.LastIndex(), s.cell.last()
+		stop := s.writeOn()
+		s.runFor(10 * time.Second)
+		stop()
+		require.Greater(t, s.cell.last(), last+100)
+		require.Equal(t, noted, witness.core.LastIndex())
+		require.Empty(t, witness.disk.log)
+		require.Empty(t, witness.disk.generation(witness.disk.identity.Generation).values)
+	})
+}
+
+func TestAWitnessNeedsOnlyItsLinkToTheLeader(t *testing.T) {
+	withSix(t, 1, func(s scene, heir *controller) {
+		s.loseHomeOf(heir)
+		s.network.split(s.at("C2"), s.except(s.cell.leader(), s.byName["C2"]))
+		s.writesOnceWithin(4*s.network.RoundTrip("B", "C"), heir)
+	})
+}
+
+func TestOnlyASilentWitnessIsBenched(t *testing.T) {
+	withSix(t, 1, func(s scene, _ *controller) {
+		s.byName["C1"].crash()
+		require.False(t, s.runUntil(6*time.Second, func() bool { return !s.hasVoters(sixVoters...) }))
+		s.byName["C1"].start()
+	})
+	withSix(t, 1, func(s scene, heir *controller) {
+		s.byName["C2"].crash()
+		s.await(6*time.Second, "the bench", func() bool { return s.hasVoters(sixVoters[:5]...) })
+		s.runFor(time.Second)
+		heal := s.network.split(s.region(0), s.sites)
+		s.await(grantWithin, "the grant", func() bool { return heir.holds(key) })
+		s.writesOnceWithin(time.Second, heir)
+		heal()
+		s.byName["C2"].start()
+		s.await(15*time.Second, "six voters", func() bool { return s.hasVoters(sixVoters...) })
+		require.True(t, s.byName["C2"].members[0].core.Witness())
+	})
+}
+
+func TestANewWitnessTakesNoCopyAndAFormerOneAWholeCopy(t *testing.T) {
+	withSix(t, 1, func(s scene, _ *controller) {
+		desire := func(sites ...string) {
+			s.operator.desire(0, sites)
+			s.await(30*time.Second, "the change", func() bool {
+				return s.hasVoters(sites...) && slices.Equal(s.cell.membership.Desired.Sites, sites) && s.byName[sites[5]].members[0].core.Witness()
+			})
+		}
+		copies := s.counts.Snapshots
+		desire("A1", "A2", "B1", "B2", "C1", "C3")
+		require.Equal(t, copies, s.counts.Snapshots)
+		desire("A1", "A2", "B1", "B2", "C3", "C1")
+		require.Equal(t, copies+1, s.counts.Snapshots)
+		require.False(t, s.byName["C3"].members[0].core.Witness())
+	})
+}
+
+func TestSixVotersOutliveASplitThatMoves(t *testing.T) {
+	for after := time.Duration(0); after < 6*time.Second; after += 370 * time.Millisecond {
+		spread(t, sixVoters, uint64(after), func(s scene) {
+			owner, h := s.owner("C3", 0)
+			heal := s.network.split(s.region(0), s.sites)
+			s.runFor(after)
+			heal()
+			s.network.split(s.region(1), s.sites)
+			require.True(t, s.writesWithin(10*time.Second, owner, h), "after %v", after)
 		})
 	}
 }
 
 func TestSixVotersOutliveARebootAtAnyMomentOfAFailover(t *testing.T) {
 	for after := time.Duration(0); after < 2500*time.Millisecond; after += 110 * time.Millisecond {
-		for _, victim := range []string{"B1", "B2", "C2"} {
+		for _, victim := range []string{"B1", "B2", "C1", "C2"} {
 			withSix(t, uint64(after), func(s scene, heir *controller) {
 				site := s.byName[victim]
 				site.takeBackup()
@@ -73,25 +167,6 @@ func TestSixVotersOutliveARebootAtAnyMomentOfAFailover(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestALeadersCrashBenchesNobodyAtOnce(t *testing.T) {
-	withSix(t, 1, func(s scene, _ *controller) {
-		s.cell.leader().crash()
-		require.False(t, s.runUntil(2*time.Second, func() bool { return !s.hasVoters(sixVoters...) }))
-		s.await(3*time.Second, "the bench", s.benchedOneOfA)
-	})
-}
-
-func TestARegionsLossDoesNotWaitForAVoterThatIsFarBehind(t *testing.T) {
-	withSix(t, 1, func(s scene, heir *controller) {
-		stop := s.writeOn()
-		s.clog(s.byName["C2"], time.Minute)
-		s.await(10*time.Second, "the bench", func() bool { return s.hasVoters(sixVoters[:5]...) })
-		stop()
-		s.runFor(time.Second)
-		s.loseHomeOf(heir)
-	})
 }
 
 func TestATiredVoterLeavesTheLeadToItsNeighbour(t *testing.T) {
@@ -110,13 +185,12 @@ func TestATiredVoterLeavesTheLeadToItsNeighbour(t *testing.T) {
 	}
 }
 
-// passingOver has a burst under way, which C2 is left out of.
+// passingOver has a burst under way, which C2 is left out of. Only the spread 1-2-2 then has a voter to spare.
 func passingOver(t *testing.T, act func(s scene, heir *controller)) {
-	withSix(t, 1, func(s scene, heir *controller) {
+	withVoters(t, []string{"A1", "B1", "B2", "C1", "C2"}, 1, func(s scene, heir *controller) {
 		s.byName["C2"].lateness = 100 * time.Millisecond
 		s.runFor(time.Second)
 		s.loseHomeOf(heir)
-		s.awaitMoment(time.Second, "the bench", s.benchedOneOfA)
 		s.writesOnceWithin(time.Second, heir)
 		s.runFor(300 * time.Millisecond)
 		require.Less(t, s.byName["C2"].members[0].core.LastIndex(), s.byName["C1"].members[0].core.LastIndex())

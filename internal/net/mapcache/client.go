@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,9 +52,13 @@ func (c *Client) Route() {
 		for _, quorum := range m.Quorums {
 			// Controllers stand by with every cell of the table, so one that may not exist stays out.
 			if id := group.ID(quorum.Group); !quorum.Creating || !id.IsCell() {
-				table.Learn(id, quorum.Voters, quorum.MembersIndex)
+				// A witness answers nothing.
+				full := func(sites []string) []string {
+					return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return site == atlas.Witness(quorum) })
+				}
+				table.Learn(id, full(quorum.Voters), quorum.MembersIndex)
 				if !m.Sealed {
-					table.Suggest(id, quorum.Desired)
+					table.Suggest(id, full(quorum.Desired))
 				}
 			}
 		}

@@ -35,7 +35,7 @@ func (d *Detector) FlowedAt(at time.Duration, majority func(counts func(site str
 	flowsSince := func(since time.Duration) bool {
 		return majority(func(site string) bool {
 			p := d.peer(site)
-			return p == nil || p.flow.provenAt >= since
+			return p == nil || p.flow.provenAt >= since || p.Heartbeat.Witness && p.Heard()
 		})
 	}
 	if flowsSince(d.now) {
@@ -56,6 +56,9 @@ func (d *Detector) WatchFlows() {
 	for _, p := range d.peers {
 		f := &p.flow
 		switch {
+		case p.Heartbeat.Witness:
+			// No commit depends on its connection.
+			f.watched = false
 		case needed && !f.watched:
 			f.watched = true
 			f.provenAt = max(f.provenAt, d.now-cloggedAfter+firstProbeTime)

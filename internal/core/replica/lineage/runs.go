@@ -164,11 +164,13 @@ func SenderOf(from string, envelope *wire.Envelope) *wire.Run {
 }
 
 // Sign says which run sends a message, and adds every name that it knows if the message helps to elect or seat anyone.
+// A witness never sees the entries that name runs, so it gets the names with each word of a sync.
 func (e *Evidence) Sign(envelope *wire.Envelope) {
 	envelope.Born = e.identity.Born
 	envelope.Lineage = e.identity.Lineage
 	envelope.SeatedIn = e.identity.SeatedIn
-	if HasVote(envelope) || envelope.RecoveryElection != nil || envelope.Pledge != nil || envelope.Heartbeat.GetSeat() != 0 {
+	elects := HasVote(envelope) || envelope.RecoveryElection != nil || envelope.Pledge != nil || envelope.Heartbeat.GetSeat() != 0
+	if elects || envelope.Heartbeat.GetSynced() != 0 || envelope.Heartbeat.GetBacked() != 0 || envelope.WitnessCheckpoint != nil {
 		envelope.Runs = e.identity.Runs
 	}
 }

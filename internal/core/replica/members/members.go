@@ -21,9 +21,9 @@ const MaxVoters = 9
 // Set is a membership. It is replaced, never changed.
 type Set struct {
 	*wire.Membership
-	// VoterSites lists the sites with a vote, in rank order.
-	VoterSites []string
-	Twins      Twins
+	// VoterSites lists the sites with a vote, in rank order. FullSites leaves out any witness.
+	VoterSites, FullSites []string
+	Twins                 Twins
 }
 
 // New takes a membership that nobody will change.
@@ -36,6 +36,7 @@ func New(membership *wire.Membership) Set {
 	}
 	slices.SortFunc(m.VoterSites, func(a, b string) int { return cmp.Or(m.Rank(a)-m.Rank(b), cmp.Compare(a, b)) })
 	m.VoterSites = slices.Compact(m.VoterSites)
+	m.FullSites = slices.DeleteFunc(slices.Clone(m.VoterSites), m.WantsWitness)
 	m.Twins = m.findTwins()
 	return m
 }

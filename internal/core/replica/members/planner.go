@@ -1,9 +1,12 @@
 package members
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/core/group"
 )
 
 // Planner proposes a leader's next change of the voters.
@@ -14,9 +17,7 @@ type Planner struct {
 	Sound      func(replica uint64, site string) bool
 	Promotable func(learner uint64) bool
 	// Silent reports whether no voter has heard a site for long enough to do without it.
-	Silent func(site string) bool
-	// Hinders reports whether a site is heard, and yet too far behind to help with a commit.
-	Hinders    func(site string) bool
+	Silent     func(site string) bool
 	SameRegion func(a, b string) bool
 	// Durable reports whether a site keeps its proof through a reboot.
 	Durable func(site string) bool
@@ -60,41 +61,35 @@ func (p Planner) Reseat() Swap {
 func (p Planner) Moves() Swap {
 	m := p.Set
 	next := Swap{Voters: slices.Clone(m.Voters)}
-	for _, learner := range m.Learners {
-		if site := m.Site(learner); m.Seat(site) == 0 && p.Promotable(learner) {
-			if leaving := p.mostDispensable(next.Voters, site); leaving != 0 {
-				next.remove(leaving)
-			}
-			next.add(learner)
+	// A witness goes last, so that no full voter takes the place that it has just been given.
+	for _, learner := range slices.Concat(m.full(m.Learners), slices.DeleteFunc(slices.Clone(m.Learners), func(id uint64) bool { return !m.IsWitness(id) })) {
+		if m.Seat(m.Site(learner)) == 0 && p.Promotable(learner) {
+			p.admit(&next, learner)
 		}
 	}
 	for len(next.Voters) > len(m.Desired.Sites) {
-		next.remove(p.mostDispensable(next.Voters, ""))
+		next.remove(cmp.Or(m.witnessAmong(next.Voters), p.mostDispensable(next.Voters, "")))
 	}
 	return next
 }
 
-// BenchSixth takes the vote from one of six voters that is silent, or else from the only one that hinders. Any four of the six
-// hold three of the five, so no majority is lost, and a write still outlives any two sites. But the four that outlive a
-// region then commit at the pace of their quickest three.
-//
-// The site comes back as a learner, and votes again once it has caught up.
-func (p Planner) BenchSixth() Swap {
+// admit lets a newcomer take the place of one of its own kind if it can. A witness joins only five full voters.
+func (p Planner) admit(next *Swap, learner uint64) {
 	m := p.Set
-	next := Swap{Voters: slices.Clone(m.Voters)}
-	if len(m.Voters) != 6 {
-		return next
+	witness, full := m.witnessAmong(next.Voters), m.full(next.Voters)
+	leaving := cmp.Or(p.mostDispensable(full, m.Site(learner)), witness)
+	if m.IsWitness(learner) {
+		switch {
+		case len(full) == group.WithWitness-1:
+			leaving = witness
+		case len(full) != group.WithWitness || leaving == 0:
+			return
+		}
 	}
-	silent := slices.DeleteFunc(slices.Clone(m.VoterSites), func(site string) bool { return !p.Silent(site) })
-	behind := slices.DeleteFunc(slices.Clone(m.VoterSites), func(site string) bool { return !p.Hinders(site) })
-	switch {
-	case len(silent) > 0:
-		next.remove(m.Seat(silent[len(silent)-1]))
-	case len(behind) == 1:
-		// If more are, the load or the leader is to blame.
-		next.remove(m.Seat(behind[0]))
+	if leaving != 0 {
+		next.remove(leaving)
 	}
-	return next
+	next.add(learner)
 }
 
 // Bench takes the vote from one silent voter of five when only three are left. It comes back as a

@@ -17,6 +17,8 @@ type Log struct {
 	*raft.MemoryStorage
 	readDisk func(index, term uint64) []*raftpb.Entry
 	spill    spill
+	// notedTerm and notedIndex are zero but in a witness.
+	notedTerm, notedIndex uint64
 }
 
 // New returns an empty log. readDisk returns a synced entry and some that follow it in its term, or none if that is gone.
@@ -28,10 +30,17 @@ func New(readDisk func(index, term uint64) []*raftpb.Entry) *Log {
 func (l *Log) Reset(index uint64) {
 	l.MemoryStorage = raft.NewMemoryStorage()
 	l.spill = spill{keptAfter: index}
+	l.Note(0, 0)
 }
+
+// Note gives a witness's log an end, without the entries. Only Last goes by it, and Raft does not.
+func (l *Log) Note(term, index uint64) { l.notedTerm, l.notedIndex = term, index }
 
 // Last names the last entry.
 func (l *Log) Last() (term, index uint64) {
+	if l.notedIndex != 0 {
+		return l.notedTerm, l.notedIndex
+	}
 	index, err := l.LastIndex()
 	must(err)
 	term, err = l.Term(index)

@@ -72,14 +72,16 @@ func (o *Outbox) dropAnswered(answer *raftpb.Message) {
 	})
 }
 
-// supersede drops the waiting appends that Raft has begun to send again.
+// supersede drops the waiting appends that Raft has begun to send again. A site whose seat is passing to a new identity gets appends for both.
 func (o *Outbox) supersede(next *raftpb.Message) {
 	n := len(o.messages)
 	if n == 0 || next.GetType() != raftpb.MsgApp || len(next.Entries) == 0 {
 		return
 	}
 	if last := o.messages[n-1]; last.GetIndex()+uint64(len(last.Entries)) != next.GetIndex() {
-		o.dropAppends(func(waiting *raftpb.Message) bool { return waiting.GetIndex() >= next.GetIndex() })
+		o.dropAppends(func(waiting *raftpb.Message) bool {
+			return waiting.GetTo() == next.GetTo() && waiting.GetIndex() >= next.GetIndex()
+		})
 	}
 }
 
