@@ -229,7 +229,7 @@ func (s *session) noteAnswers(now time.Duration) (late bool) {
 			if r.sequence <= echoed {
 				break
 			}
-			p.askedAt = r.at
+			p.askedAt = max(r.at, p.madeAt)
 		}
 		if p.lossy {
 			p.assess(now, s.ttl)

@@ -36,3 +36,20 @@ func TestARenewalThatWaitedOnItsWayFromTheControllerCounts(t *testing.T) {
 	require.Equal(t, time.Second-period, w.recent(2*time.Second))
 	require.Zero(t, w.recent(2*time.Second+2*waitSpan))
 }
+
+// An heir's new panel shares the heir's own sponsor, and one in the dark region. The third has yet to be asked.
+func TestANewPanelHasNotWaitedForTheRenewalsBeforeIt(t *testing.T) {
+	const now = 2 * time.Second
+	s := &session{ttl: 1700 * time.Millisecond}
+	for sequence := range uint64(10) {
+		s.renewals = append(s.renewals, newRenewal(time.Duration(sequence+1)*period, sequence+1, 0))
+	}
+	own, dark, fresh := &backing{echoed: 10}, &backing{echoed: 1}, &backing{}
+	for _, b := range []*backing{own, dark, fresh} {
+		b.lane = &lane{lostAt: longAgo, share: 1}
+	}
+	s.panels = []*panel{{backings: [...]*backing{own, dark, fresh}, madeAt: now, echoedAt: now, askedAt: Never}}
+	require.False(t, s.noteAnswers(now))
+	fresh.echoed = 10
+	require.False(t, s.noteAnswers(now+period), "its first answers count as late")
+}
