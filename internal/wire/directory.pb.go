@@ -2699,7 +2699,7 @@ type Survey_Site struct {
 	Sent     float32    `protobuf:"fixed32,9,opt,name=sent,proto3" json:"sent,omitempty"`
 	Link     float32    `protobuf:"fixed32,10,opt,name=link,proto3" json:"link,omitempty"`
 	Room     *Echo_Room `protobuf:"bytes,11,opt,name=room,proto3" json:"room,omitempty"`
-	// What the site should have cost by its replicas, as a multiple of one that has none.
+	// What the site's replicas had to do, counted in followers of a mean cell.
 	Shares        float32 `protobuf:"fixed32,12,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// After a change for quicker machines a group waits so long, while the measurements catch up.
+	// After a change for quicker machines a group waits so long, while the measurements catch up. A new order puts off no copy.
 	reliefGap = 15 * time.Second
 	// It may be copied for that so many times in a row, and from then on once in a period. So machines that
 	// take turns at being slow cannot keep it moving.
@@ -25,8 +25,9 @@ const (
 
 // relief is a group's past moves to quicker machines.
 type relief struct {
-	at     time.Time
-	copies *rate.Limiter
+	// at is the last change, and copiedAt the last that took a new site.
+	at, copiedAt time.Time
+	copies       *rate.Limiter
 }
 
 func (r *repairer) reliefOf(id group.ID) *relief {
@@ -50,24 +51,24 @@ func (r *repairer) learn(v *view) {
 
 // relieved returns a group's desired voters with quicker machines in place of slow ones, and the gain.
 // A voter may lag, since that is what a slow machine does. But a group that misses one is left to repair.
-func (r *repairer) relieved(v *view, quorum *wire.Quorum) ([]string, float64) {
+func (r *repairer) relieved(v *view, quorum *wire.Quorum) placement.Relief {
 	id, current := group.ID(quorum.Group), quorum.Desired
 	silent := func(site string) bool { return r.absences[seat{id, site}].silence >= heardWithin }
 	if quorum.Creating || !within(probe.Voters(v.leaders[id]), current) || slices.ContainsFunc(current, silent) {
-		return current, 0
+		return placement.Relief{Voters: current}
 	}
 	bytes, mayCopy := v.bytes(id), r.reliefOf(id).copies.TokensAt(v.now) >= 1
-	return v.planner.Relieved(id, current, v.now.Sub(r.stirredAt) > restedAfter, func(site string) bool {
+	return v.planner.Relieved(id, v.home(id), current, v.now.Sub(r.stirredAt) > restedAfter, func(site string) bool {
 		return mayCopy && v.open[site] && !r.scout.doubts(v.now, site) && r.scout.hasSpace(site, bytes)
 	})
 }
 
 // gains says what each group has to gain from quicker machines.
-func (r *repairer) gains(v *view, led []*wire.Quorum) map[*wire.Quorum]float64 {
-	gains := map[*wire.Quorum]float64{}
+func (r *repairer) gains(v *view, led []*wire.Quorum) map[*wire.Quorum]placement.Relief {
+	gains := map[*wire.Quorum]placement.Relief{}
 	for _, quorum := range led {
-		if _, gain := r.relieved(v, quorum); gain > 0 {
-			gains[quorum] = gain
+		if relief := r.relieved(v, quorum); relief.Gain > 0 {
+			gains[quorum] = relief
 		}
 	}
 	if r.stirredAt.IsZero() || len(gains) >= max(2, len(led)/stirredBy) {
@@ -76,14 +77,21 @@ func (r *repairer) gains(v *view, led []*wire.Quorum) map[*wire.Quorum]float64 {
 	return gains
 }
 
-// holdsBack reports whether a group's relief must wait, for a failover or because it has just had some.
-func (r *repairer) holdsBack(v *view, id group.ID) bool {
-	return v.disturbed || v.leaders[id].FailingOver || v.now.Sub(r.reliefOf(id).at) < reliefGap
+// holdsBack reports whether a group's relief must wait, for a failover or because it has just had some. Unless memory is
+// short it also waits for the end of a bulk load, which says little of the lasting one.
+func (r *repairer) holdsBack(v *view, quorum *wire.Quorum, desired []string) bool {
+	id := group.ID(quorum.Group)
+	last := r.reliefOf(id).copiedAt
+	if sameSites(desired, quorum.Desired) {
+		last = r.reliefOf(id).at
+	}
+	return v.disturbed || v.filling && !v.gains[quorum].Pressing || v.leaders[id].FailingOver || v.now.Sub(last) < reliefGap
 }
 
 func (r *repairer) noteRelief(now time.Time, quorum *wire.Quorum, desired []string) {
 	relief := r.reliefOf(group.ID(quorum.Group))
 	if relief.at = now; !sameSites(desired, quorum.Desired) {
+		relief.copiedAt = now
 		relief.copies.AllowN(now, 1)
 	}
 }

@@ -111,9 +111,11 @@ func (h *hosts) costs(f *fleet) map[string]float64 {
 		cost := h.siteCores * cmp.Or(h.heat[id], 1)
 		own[g.desired[0]] += 2 * cost
 		for _, site := range g.voters {
-			own[site] += cost
+			if own[site] += cost; site == group.Witness(g.desired) {
+				own[site] -= 0.9 * cost
+			}
 		}
-		for _, site := range g.desired {
+		for _, site := range group.Full(g.desired) {
 			if !slices.Contains(g.voters, site) {
 				own[site], own[g.voters[0]] = own[site]+cost+h.copyCores, own[g.voters[0]]+h.copyCores
 			}
@@ -126,7 +128,7 @@ func (h *hosts) read(f *fleet, sites []string) []*wire.Echo {
 	own, cells := h.costs(f), map[string]int64{}
 	for id, g := range f.groups {
 		for _, site := range g.voters {
-			if id.IsCell() {
+			if id.IsCell() && site != group.Witness(g.desired) {
 				cells[site]++
 			}
 		}
@@ -157,7 +159,7 @@ func (f *fleet) needed() map[uint64]int {
 	counts := map[uint64]int{}
 	for id, g := range f.groups {
 		for _, site := range g.voters {
-			if id.IsCell() && id.RegionNumber() == 1 && f.base.RegionOf(site) != "r0" {
+			if id.IsCell() && id.RegionNumber() == 1 && f.base.RegionOf(site) != "r0" && site != group.Witness(g.desired) {
 				counts[f.hosts.of[site]]++
 			}
 		}
@@ -179,11 +181,11 @@ func (f *fleet) slowestVoter(withheld func(host uint64) float64) (seconds float6
 	return seconds
 }
 
-// seats lists every cell's desired voters.
+// seats lists every group's desired voters, but for its witness, which takes no copy.
 func (f *fleet) seats() map[seat]bool {
 	all := map[seat]bool{}
 	for id, g := range f.groups {
-		for _, site := range g.desired {
+		for _, site := range group.Full(g.desired) {
 			all[seat{id, site}] = true
 		}
 	}

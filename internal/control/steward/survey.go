@@ -25,6 +25,12 @@ const (
 	// A site that has not answered for reportLasts is left out. A region's sites are believed for
 	// surveyLasts, which bridges a change of its steward.
 	reportLasts, surveyLasts = 15 * time.Second, time.Minute
+	// Once a slow spell of one of its machines has passed, a region expects that of the next for so long.
+	patientFor = 30 * time.Minute
+	// A cell is being filled if it gains fillingShare more records, and at least fillingRate, in a second.
+	fillingShare, fillingRate = 0.003, 20
+	// A steward fetches the surveys of so many of its best regions, its own among them. Far voters may go to any of those.
+	surveyedRegions = 12
 	// A failover holds back the moves of healthy groups for so long, if it is of many of a region's cells.
 	// So does a region that stops answering, since its cells are about to fail over.
 	failoverLasts = 15 * time.Second
@@ -40,6 +46,8 @@ type surveys struct {
 	rates  map[group.ID]*eventRate
 	// measuredFrom is when the first meters were read, and measuredTo the last.
 	measuredFrom, measuredTo time.Time
+	// spellPassedAt is when a machine last got back the time that its host had withheld.
+	spellPassedAt time.Time
 	// failedOverAt is when the parent's own cells were last failing over, and disturbedAt any others.
 	failedOverAt, disturbedAt time.Time
 }
@@ -115,7 +123,9 @@ func (s *surveys) takeMeters(now time.Time, sites []string, echoes []*wire.Echo)
 			s.sites[sites[i]] = site
 		}
 		if site.room, site.heardAt = echo.Room, now; echo.Meters != nil {
-			site.gauge.Take(echo.Meters, 1+s.shares[sites[i]])
+			if site.gauge.Take(echo.Meters, s.shares[sites[i]], now.Sub(s.spellPassedAt) < patientFor) {
+				s.spellPassedAt = now
+			}
 		}
 	}
 	maps.DeleteFunc(s.sites, func(_ string, site *gaugedSite) bool { return now.Sub(site.heardAt) > surveyLasts })
@@ -151,7 +161,7 @@ func (s *surveys) inform(v *view, stats map[group.ID]*wire.Stats) {
 			own.Sites = append(own.Sites, report)
 		}
 	}
-	failingOver := 0
+	failingOver, filling := 0, 0
 	for _, quorum := range v.own.Quorums {
 		id := group.ID(quorum.Group)
 		if !id.IsCell() {
@@ -161,7 +171,11 @@ func (s *surveys) inform(v *view, stats map[group.ID]*wire.Stats) {
 		if v.leaders[id].GetFailingOver() {
 			failingOver++
 		}
+		if s.rates[id].filling {
+			filling++
+		}
 	}
+	v.filling = v.many(filling)
 	if v.many(failingOver) {
 		s.failedOverAt = v.now
 	}
@@ -178,6 +192,8 @@ type eventRate struct {
 	stats *wire.Stats
 	at    time.Time
 	rate  float64
+	// filling says that its records grew quickly, as in a bulk load.
+	filling bool
 }
 
 // take counts home by home, since homes come and go with their events.
@@ -186,15 +202,18 @@ func (e *eventRate) take(now time.Time, stats *wire.Stats) {
 		return
 	}
 	before, events := map[string]uint64{}, uint64(0)
+	var had, has float64
 	for _, home := range e.stats.GetHomes() {
-		before[home.Name] = home.Revision
+		before[home.Name], had = home.Revision, had+float64(home.Records)
 	}
 	for _, home := range stats.GetHomes() {
+		has += float64(home.Records)
 		if was, known := before[home.Name]; known && was > 0 && home.Revision > was {
 			events += home.Revision - was
 		}
 	}
 	rate := float64(events) / now.Sub(e.at).Seconds()
+	e.filling = e.stats != nil && (has-had)/now.Sub(e.at).Seconds() >= max(fillingShare*had, fillingRate)
 	e.stats, e.at, e.rate = stats, now, (cmp.Or(e.rate, rate)+rate)/2
 }
 
@@ -215,6 +234,9 @@ func (s *surveys) conclude(v *view) *wire.Survey {
 	shares := v.planner.Shares(func(yield func(group.ID, []string) bool) {
 		for _, placed := range v.atlas.Groups() {
 			voters := slices.Clone(placed.Voters)
+			if sameSites(voters, placed.Desired) {
+				voters = slices.Clone(placed.Desired)
+			}
 			leader := cmp.Or(v.leaders[placed.ID].GetLeader(), placed.Desired[0])
 			if at := slices.Index(voters, leader); at > 0 {
 				voters[0], voters[at] = voters[at], voters[0]
@@ -235,7 +257,7 @@ func surveyedBy(parent group.ID, atlas directory.Atlas, fleet *topology.Topology
 	var near []string
 	if home := directory.Region(atlas.Root(), parent); home != nil {
 		near = placement.Rank(fleet, home.Name)
-		near = near[:min(len(near), exploredRegions)]
+		near = near[:min(len(near), surveyedRegions)]
 	}
 	for _, region := range atlas.Regions() {
 		quorum := directory.Quorum(atlas.Root(), group.ID(region.Group))

@@ -96,7 +96,7 @@ func newLoss(p *Planner, lost string) *loss {
 	shares, cores := p.Shares(maps.All(p.placed)), 0.0
 	for site := range p.fleet.Sites() {
 		if m := w.machines[site.Name]; m != nil {
-			used := w.siteCores * (1 + shares[site.Name])
+			used := w.siteWith(shares[site.Name])
 			if cores += used; site.Region == lost {
 				l.freed[m] += used
 			}

@@ -1,14 +1,22 @@
 package placement
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	// In the calm, a replica of a mean cell and the leading of one cost so many times what a site without any does.
-	replicaShare, leaderShare = 0.6, 1.0
+	// In the calm, a cell's leader and a witness cost so many times what a mean cell's follower does.
+	leaderShare, witnessShare = 2.7, 0.1
+	// That follower costs usualFollower times what a site without replicas does, unless the sites show otherwise. The
+	// guess weighs as much as so many of them, and they can change it by a factor of followerRange.
+	usualFollower, guessWeight, followerRange = 0.8, 10, 4
 	// A group's rounds and heartbeats cost as much as so many events a second.
 	standingRate = 200
 	// The kernel's work for the nodes makes their cost at most so many times their own processor time.
@@ -29,6 +37,8 @@ const (
 
 // machine is the cores that some sites share, or the part of them to which one site is held. All are counted in a mean machine's cores.
 type machine struct {
+	// site is the first of those sites.
+	site string
 	// cores is what it has, and available what neither its host nor other programs take.
 	cores, available float64
 	// calm is the cores that its sites and their replicas use.
@@ -47,6 +57,11 @@ func (m *machine) pace(more float64) float64 {
 	return max(m.available-m.calm-more, 0) + fairShare*m.available
 }
 
+// liking is a number from 0 to 1 that falls differently for each group.
+func (m *machine) liking(id group.ID) float64 {
+	return float64(xxhash.Sum64(binary.LittleEndian.AppendUint64([]byte(m.site), uint64(id)))) / math.MaxUint64
+}
+
 // hasTime reports whether the machine could use so many more cores in the calm. Where all are full, the nodes
 // get less than they want and their mean is too low, so what was seen must bear that out.
 func (m *machine) hasTime(more float64) bool {
@@ -54,25 +69,50 @@ func (m *machine) hasTime(more float64) bool {
 }
 
 // short reports whether the machine has so little to spare that routine work is late.
-func (m *machine) short() bool { return min(m.available-m.calm, m.idle) < shortShare*m.cores }
+func (m *machine) short(margin float64) bool {
+	return margin*margin*min(m.available-m.calm, m.idle) < shortShare*m.cores
+}
 
-// findMachines groups sites by machine. It also says how many cores a site without replicas uses on a mean machine.
-func findMachines(reports []*wire.Survey_Site) (bySite map[string]*machine, siteCores float64) {
-	worked, own, shares := map[uint64]float64{}, map[uint64]float64{}, map[uint64]float64{}
-	var allOwn, allShares float64
+// costs are the cores that a mean machine uses in the calm: for a site without replicas, and for a follower of a mean cell.
+type costs struct{ siteCores, followerCores float64 }
+
+func (c costs) siteWith(shares float64) float64 { return c.siteCores + c.followerCores*shares }
+
+// fitCosts draws a line through the sites' use, by their replicas. With a fixed ratio in its place, the machines
+// with many replicas would pass for slow wherever those are dearer, and voters would flee from each other.
+func fitCosts(reports []*wire.Survey_Site, overhead float64) costs {
+	var shares, own, spread, along float64
+	for _, report := range reports {
+		shares, own = shares+float64(report.Shares)/float64(len(reports)), own+float64(report.Own)/float64(len(reports))
+	}
+	for _, report := range reports {
+		beyond := float64(report.Shares) - shares
+		spread, along = spread+beyond*beyond, along+beyond*(float64(report.Own)-own)
+	}
+	followerAt := func(ratio float64) float64 { return own * ratio / (1 + ratio*shares) }
+	follower := (along + guessWeight*followerAt(usualFollower)) / (spread + guessWeight)
+	follower = min(max(follower, followerAt(usualFollower/followerRange)), followerAt(usualFollower*followerRange))
+	return costs{overhead * (own - follower*shares), overhead * follower}
+}
+
+// findMachines groups sites by machine.
+func findMachines(reports []*wire.Survey_Site) (bySite map[string]*machine, c costs) {
+	worked, own, usual := map[uint64]float64{}, map[uint64]float64{}, map[uint64]float64{}
 	for _, report := range reports {
 		id := report.Machine
-		worked[id], own[id], shares[id] = float64(report.Worked), own[id]+float64(report.Own), shares[id]+float64(report.Shares)
-		allOwn, allShares = allOwn+float64(report.Own), allShares+float64(report.Shares)
+		worked[id], own[id] = float64(report.Worked), own[id]+float64(report.Own)
 	}
 	overhead := usualOverhead(worked, own)
-	siteCores = overhead * allOwn / max(allShares, 1)
+	c = fitCosts(reports, overhead)
+	for _, report := range reports {
+		usual[report.Machine] += c.siteWith(float64(report.Shares))
+	}
 
 	bySite = map[string]*machine{}
 	shared := map[uint64]*machine{}
 	for _, report := range reports {
 		id := report.Machine
-		m := measure(report, min(worked[id], overhead*own[id]), siteCores*shares[id])
+		m := measure(report, min(worked[id], overhead*own[id]), usual[id])
 		alone := m.confine(report, overhead) || id == 0
 		m.seenIdle = m.idle
 		if first := shared[id]; first != nil && !alone {
@@ -81,10 +121,10 @@ func findMachines(reports []*wire.Survey_Site) (bySite map[string]*machine, site
 			shared[id] = m
 		}
 		// The site's replicas are counted later. What was idle already allows for those that it has had.
-		m.calm, m.idle = m.calm+siteCores, m.idle+siteCores*max(float64(report.Shares)-1, 0)
+		m.calm, m.idle = m.calm+c.siteCores, m.idle+c.followerCores*float64(report.Shares)
 		bySite[report.Name] = m
 	}
-	return bySite, siteCores
+	return bySite, c
 }
 
 // measure describes a site's machine, whose nodes have used so many cores where a mean machine's would have used so many.
@@ -96,7 +136,7 @@ func measure(report *wire.Survey_Site, used, usual float64) *machine {
 	speed := min(max((usual+doubtShare*cores)/(used+doubtShare*cores), leastSpeed), mostSpeed)
 	idle := cores - float64(report.Withheld+report.Worked)
 	return &machine{
-		cores: speed * cores, available: speed * max(idle+used, leastShare*cores), idle: speed * idle,
+		site: report.Name, cores: speed * cores, available: speed * max(idle+used, leastShare*cores), idle: speed * idle,
 		link: max(float64(report.Link-report.Sent), 0),
 	}
 }

@@ -14,11 +14,14 @@ const (
 	// That is not worth a copy yet. A failover ends with its slowest cell, so a voter that one needs must also wait clearly less
 	// long: by quickerFactor. Any other must find a machine whose pace is worthFactor times as high. Measurements wander by less,
 	// so the moves come to an end.
-	quickerFactor, worthFactor = 1.5, 2
-	// Some machine is always quicker. So a needed voter also stays unless it waits lateFactor times as long as is usual in its region.
-	lateFactor = 1.3
+	quickerFactor, worthFactor = 1.3, 2
+	// Some machine is always quicker. So a needed voter also stays unless it waits much longer than is usual in its region. That
+	// is by a factor between these, and higher where paces differ more, as those of busy machines do.
+	leastLate, mostLate = 1.3, 1.8
 	// Among many voters, some are always just short of those factors. Groups that have come to rest need this much more.
 	restedFactor = 1.3
+	// Stewards plan at the same moments, and would all fill the one best machine. So to each group, machines seem up to so much dearer.
+	scatter = 0.3
 
 	// Keys may fill these shares of a site's memory for them: after a move that could be left undone, and after a
 	// repair or drain that has no better site. Above the second, replicas leave if they fill the third.
@@ -49,18 +52,51 @@ func (w *waits) overdraws(id group.ID, site string) bool {
 	return limit > 0 && float64(w.keys[site]) > tightKeys*limit && float64(w.cells[id].GetKeys()) > bulkyKeys*limit
 }
 
-// Relieved returns better voters for a counted group, and by how much they lower the sum, or else the same voters.
-// It moves voters from sites that lack the memory, and from machines where their work would wait long, to usable
-// sites of the same region that have both to spare. A majority stays in place. Rested says that no voter has moved lately.
-func (p *Planner) Relieved(id group.ID, voters []string, rested bool, usable func(site string) bool) (next []string, gain float64) {
+// Relief is a change of a group's voters for the sake of their machines.
+type Relief struct {
+	Voters []string
+	// Gain is by how much it lowers the sum, and zero if there is none.
+	Gain float64
+	// Pressing says that it takes a replica off a site that lacks the memory.
+	Pressing bool
+}
+
+// Relieved returns better voters for a counted group that is led from home, by the cheapest means that helps: another
+// order, another site of the same region, or another third region. It takes voters from sites that lack the memory, and from
+// machines where their work would wait long, to usable sites that have both to spare. A majority stays in place. Rested
+// says that no voter has moved lately.
+func (p *Planner) Relieved(id group.ID, home string, voters []string, rested bool, usable func(site string) bool) Relief {
 	w := p.waits
 	if !Movable(len(voters)) || w.fleet == nil {
-		return voters, 0
+		return Relief{Voters: voters}
 	}
-	next, margin := voters, 1.0
+	margin := 1.0
 	if rested {
 		margin = restedFactor
 	}
+	// Another order takes no copy, and may be all that it takes.
+	ranked := w.reranked(id, voters, margin)
+	w.count(id, voters, -1)
+	w.count(id, ranked, 1)
+	next, gain := p.moved(id, ranked, margin, usable)
+	w.count(id, ranked, -1)
+	w.count(id, voters, 1)
+	if gain >= overdraftGain/2 {
+		return Relief{next, gain, true}
+	}
+	if farther, more := p.detoured(id, home, voters, margin, usable); more > gain/2 {
+		return Relief{Voters: farther, Gain: more}
+	}
+	if slices.Equal(next, voters) {
+		return Relief{Voters: voters}
+	}
+	return Relief{Voters: next, Gain: w.gain(id, voters, next)}
+}
+
+// moved returns the voters after the best moves within their regions, and the gain.
+func (p *Planner) moved(id group.ID, voters []string, margin float64, usable func(site string) bool) (next []string, gain float64) {
+	w := p.waits
+	next = voters
 	for range max(minority(len(voters)), 1) {
 		at, site, gained := p.bestMove(id, next, voters, margin, usable)
 		if site == "" {
@@ -71,13 +107,7 @@ func (p *Planner) Relieved(id group.ID, voters []string, rested bool, usable fun
 		w.count(id, moved, 1)
 		next, gain = moved, gain+gained
 	}
-	moved := next
-	if reranked := w.reranked(next, margin); !slices.Equal(reranked, next) {
-		if more := w.gain(id, next, reranked); more > worthSeconds*(leastWork+followerWork*w.burst(id)) {
-			next, gain = reranked, gain+more
-		}
-	}
-	w.count(id, moved, -1)
+	w.count(id, next, -1)
 	w.count(id, voters, 1)
 	return next, gain
 }
@@ -93,7 +123,7 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, 
 		if from != nil {
 			saved = -from.cost(s, -1)
 		}
-		if w.overdraws(id, voters[i]) {
+		if voters[i] != group.Witness(voters) && w.overdraws(id, voters[i]) {
 			saved += overdraftGain
 		} else {
 			most = min(saved/leastFactor, saved-worthSeconds*s.weight())
@@ -102,7 +132,7 @@ func (p *Planner) bestMove(id group.ID, voters, first []string, margin float64, 
 			}
 			fit = func(site string) bool { return s.worthMoving(from, w.machines[site], margin) && usable(site) }
 		}
-		if site, cost := p.bestSite(id, voters, i, s, most, fit); site != "" && saved-cost > gain {
+		if site, cost := p.bestSite(id, p.fleet.RegionOf(voters[i]), voters, s, most, fit); site != "" && saved-cost > gain {
 			at, to, gain = i, site, saved-cost
 		}
 	}
@@ -116,16 +146,16 @@ func (s seat) needed() bool { return s.burst > s.calm }
 func (w *waits) suffers(s seat, site string, margin float64) bool {
 	m := w.machines[site]
 	if !s.needed() {
-		return m.short()
+		return m.short(margin)
 	}
 	usual := w.usualIn(w.fleet.RegionOf(site))
-	return m.work[s.occasion]/m.pace(0) >= margin*lateFactor*max(s.burst, usual.work[s.occasion])/usual.pace
+	return m.work[s.occasion]/m.pace(0) >= margin*max(usual.late*max(s.burst, usual.work[s.occasion])/usual.pace, worthSeconds)
 }
 
-// usual is a region's median pace, and its machines' mean work on each occasion.
+// usual is a region's median pace, and its machines' mean work on each occasion. A wait of late times the usual one stands out.
 type usual struct {
-	pace float64
-	work []float64
+	pace, late float64
+	work       []float64
 }
 
 // usualIn is worked out once, for a region with some known machine.
@@ -143,6 +173,8 @@ func (w *waits) usualIn(name string) usual {
 	}
 	slices.Sort(paces)
 	u.pace = paces[len(paces)/2]
+	// If a quarter of the machines are 1.2 times slower than the median, it takes 1.2³ = 1.7 to stand out.
+	u.late = min(max(math.Pow(u.pace/paces[len(paces)/4], 3), leastLate), mostLate)
 	w.usual[name] = u
 	return u
 }
@@ -156,17 +188,18 @@ func (s seat) worthMoving(from, to *machine, margin float64) bool {
 	return margin*quickerFactor*(to.work[s.occasion]+s.burst)/to.pace(s.cores) <= from.work[s.occasion]/from.pace(0)
 }
 
-// bestSite finds where a seat would add least to the sum, if that is no more than some cost. Any cost will do for a
-// seat that must leave.
-func (p *Planner) bestSite(id group.ID, voters []string, at int, s seat, most float64, usable func(site string) bool) (best string, least float64) {
-	w, pressed := p.waits, math.IsInf(most, 1)
-	region, _ := p.fleet.Region(p.fleet.RegionOf(voters[at]))
+// bestSite finds where in a region a seat would add about the least to the sum, if that is no more than some cost. Any
+// cost will do for a seat that must leave.
+func (p *Planner) bestSite(id group.ID, in string, voters []string, s seat, most float64, usable func(site string) bool) (best string, least float64) {
+	w, pressed, bestRank := p.waits, math.IsInf(most, 1), 0.0
+	region, _ := p.fleet.Region(in)
 	for _, site := range region.Sites {
-		m, cost := w.machines[site.Name], 0.0
+		m, cost, rank := w.machines[site.Name], 0.0, 0.0
 		if m != nil {
 			cost = m.cost(s, 1)
+			rank = cost * (1 + scatter*m.liking(id))
 		}
-		if !pressed && (m == nil || cost > most || !m.hasTime(s.cores)) || best != "" && cost > least {
+		if !pressed && (m == nil || cost > most || !m.hasTime(s.cores)) || best != "" && rank > bestRank {
 			continue
 		}
 		taken := func(voter string) bool {
@@ -175,21 +208,27 @@ func (p *Planner) bestSite(id group.ID, voters []string, at int, s seat, most fl
 		if slices.ContainsFunc(voters, taken) || !pressed && p.load(site.Name) >= proxyDuty || !p.Holds(id, site.Name) || !usable(site.Name) {
 			continue
 		}
-		if best == "" || cmp.Or(cmp.Compare(cost, least), p.load(site.Name)-p.load(best), cmp.Compare(tieBreak(id, site.Name), tieBreak(id, best))) < 0 {
-			best, least = site.Name, cost
+		if best == "" || cmp.Or(cmp.Compare(rank, bestRank), p.load(site.Name)-p.load(best), cmp.Compare(tieBreak(id, site.Name), tieBreak(id, best))) < 0 {
+			best, least, bestRank = site.Name, cost, rank
 		}
 	}
 	return best, least
 }
 
-// reranked puts first, in each region, a voter whose machine is clearly the quicker. It leads, or would.
-func (w *waits) reranked(voters []string, margin float64) []string {
+// reranked puts second, in each region, a full voter on a machine that is slower than most, if the other's is clearly quicker. That one leads, or would.
+func (w *waits) reranked(id group.ID, voters []string, margin float64) []string {
 	next := slices.Clone(voters)
-	for i := 1; i < len(next); i++ {
-		first, second := w.machines[next[i-1]], w.machines[next[i]]
-		if first != nil && second != nil && w.fleet.RegionOf(next[i-1]) == w.fleet.RegionOf(next[i]) && second.pace(0) > margin*quickerFactor*first.pace(0) {
+	for i := 1; i < len(group.Full(next)); i++ {
+		first, second, region := w.machines[next[i-1]], w.machines[next[i]], w.fleet.RegionOf(next[i])
+		if first == nil || second == nil || w.fleet.RegionOf(next[i-1]) != region {
+			continue
+		}
+		if pace := margin * first.pace(0); leastFactor*pace < w.usualIn(region).pace && leastLate*pace < second.pace(0) {
 			next[i-1], next[i] = next[i], next[i-1]
 		}
+	}
+	if slices.Equal(next, voters) || w.gain(id, voters, next) <= worthSeconds*(leastWork+followerWork*w.burst(id)) {
+		return voters
 	}
 	return next
 }

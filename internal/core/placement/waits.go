@@ -49,9 +49,12 @@ type waits struct {
 	cells     map[group.ID]*wire.Survey_Cell
 	occasions map[string]int
 	usual     map[string]usual
-	// siteCores is what a site without replicas uses in the calm, and meanRate the events a second of a mean cell.
-	siteCores, meanRate float64
-	rooms               map[string]*wire.Echo_Room
+	// inRegion has the machines of each region that has been looked at.
+	inRegion map[string][]*machine
+	costs
+	// meanRate is the events a second of a mean cell.
+	meanRate float64
+	rooms    map[string]*wire.Echo_Room
 	// keys is the memory that each site's replicas need, once it has them all.
 	keys map[string]int64
 }
@@ -69,7 +72,7 @@ func (s seat) weight() float64 { return s.calm + s.burst }
 func (p *Planner) Know(k Knowledge) {
 	w := p.waits
 	*w = waits{fleet: p.fleet, cells: map[group.ID]*wire.Survey_Cell{}, occasions: map[string]int{}, rooms: k.Rooms, keys: map[string]int64{}}
-	w.usual = map[string]usual{}
+	w.usual, w.inRegion = map[string]usual{}, map[string][]*machine{}
 	var reports []*wire.Survey_Site
 	for _, survey := range k.Surveys {
 		for _, site := range survey.GetSites() {
@@ -84,7 +87,7 @@ func (p *Planner) Know(k Knowledge) {
 	for _, id := range slices.Sorted(maps.Keys(w.cells)) {
 		w.meanRate += float64(w.cells[id].Rate) / float64(len(w.cells))
 	}
-	w.machines, w.siteCores = findMachines(reports)
+	w.machines, w.costs = findMachines(reports)
 	for i, region := range p.fleet.Regions {
 		w.occasions[region.Name] = calmOccasion + 1 + i
 	}
@@ -96,25 +99,29 @@ func (p *Planner) Know(k Knowledge) {
 	}
 }
 
-// Shares says what the sites that vote in some groups should cost in the calm beyond a site that does not, which costs one.
-// Each group's leader comes first.
+// Shares says how much the sites that vote in some groups have to do in the calm, counted in followers of a mean cell.
+// Each group's leader comes first, and its witness last.
 func (p *Planner) Shares(groups iter.Seq2[group.ID, []string]) map[string]float64 {
 	shares := map[string]float64{}
 	for id, voters := range groups {
 		for i, site := range voters {
-			shares[site] += p.waits.share(id, i == 0)
+			if site == group.Witness(voters) {
+				shares[site] += witnessShare
+			} else {
+				shares[site] += p.waits.share(id, i == 0)
+			}
 		}
 	}
 	return shares
 }
 
 func (w *waits) share(id group.ID, leads bool) float64 {
-	rate, share := w.meanRate, replicaShare
+	rate, share := w.meanRate, 1.0
 	if cell := w.cells[id]; cell != nil || !id.IsCell() {
 		rate = float64(cell.GetRate())
 	}
 	if leads {
-		share += leaderShare
+		share = leaderShare
 	}
 	return share * (rate + standingRate) / (w.meanRate + standingRate)
 }
@@ -135,6 +142,25 @@ func (w *waits) machinesOf(regions ...string) (machines []*machine) {
 	return machines
 }
 
+// meanMachine returns one with the means of a region's, or nil if none is known.
+func (w *waits) meanMachine(region string) *machine {
+	if _, listed := w.inRegion[region]; !listed {
+		w.inRegion[region] = w.machinesOf(region)
+	}
+	all := w.inRegion[region]
+	if len(all) == 0 {
+		return nil
+	}
+	mean, part := &machine{work: make([]float64, len(w.occasions)+1)}, 1/float64(len(all))
+	for _, m := range all {
+		mean.available, mean.calm, mean.squares = mean.available+part*m.available, mean.calm+part*m.calm, mean.squares+part*m.squares
+		for occasion, work := range m.work {
+			mean.work[occasion] += part * work
+		}
+	}
+	return mean
+}
+
 // burst is what the loss of a cell's region costs one of its surviving voters.
 func (w *waits) burst(id group.ID) float64 {
 	return recordWork*float64(w.cells[id].GetRecords()) + byteWork*float64(w.cells[id].GetBytes())
@@ -146,10 +172,12 @@ func (w *waits) seats(id group.ID, voters []string) []seat {
 	home, succeeds := Succession(w.fleet, voters)
 	burst := w.burst(id)
 	for i, site := range voters {
-		s := seat{cores: w.share(id, i == 0) * w.siteCores, calm: leastWork + followerWork*burst, occasion: w.occasions[home]}
+		s := seat{cores: w.share(id, i == 0) * w.followerCores, calm: leastWork + followerWork*burst, occasion: w.occasions[home]}
 		switch region := w.fleet.RegionOf(site); {
 		case i == 0:
 			s.calm = leastWork + leaderWork*burst
+		case site == group.Witness(voters):
+			s.cores, s.calm = witnessShare*w.followerCores, leastWork
 		case region == home || s.occasion == calmOccasion:
 		case region == succeeds:
 			s.burst, succeeds = successorWork*burst, ""
@@ -163,11 +191,17 @@ func (w *waits) seats(id group.ID, voters []string) []seat {
 
 // likelySeat is the load of a further voter in a region.
 func (w *waits) likelySeat(id group.ID, region string, voters []string) seat {
-	s := seat{cores: w.share(id, false) * w.siteCores, calm: leastWork + followerWork*w.burst(id)}
-	if len(voters) > 0 {
-		if home := w.fleet.RegionOf(voters[0]); home != region && home != "" {
-			s.burst, s.occasion = w.burst(id), w.occasions[home]
-		}
+	if len(voters) == 0 || w.fleet.RegionOf(voters[0]) == region {
+		return w.backupSeat(id, "")
+	}
+	return w.backupSeat(id, w.fleet.RegionOf(voters[0]))
+}
+
+// backupSeat is the load of a follower that outlives a home region, if one is named.
+func (w *waits) backupSeat(id group.ID, home string) seat {
+	s := seat{cores: w.share(id, false) * w.followerCores, calm: leastWork + followerWork*w.burst(id)}
+	if home != "" {
+		s.burst, s.occasion = w.burst(id), w.occasions[home]
 	}
 	return s
 }
@@ -178,7 +212,9 @@ func (w *waits) count(id group.ID, voters []string, step int) (change float64) {
 		return 0
 	}
 	for i, s := range w.seats(id, voters) {
-		w.keys[voters[i]] += int64(step) * w.cells[id].GetKeys()
+		if voters[i] != group.Witness(voters) {
+			w.keys[voters[i]] += int64(step) * w.cells[id].GetKeys()
+		}
 		if m := w.machines[voters[i]]; m != nil {
 			change += m.add(s, float64(step))
 		}
