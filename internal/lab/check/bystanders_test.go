@@ -40,3 +40,14 @@ func TestARestartedControllerHasNoExcuse(t *testing.T) {
 		require.Equal(t, wrong, Check(run, failover(12)).FalseFailovers)
 	}
 }
+
+func TestARecordThatWasHandedOnIsFiledUnderItsFirstOwner(t *testing.T) {
+	grant := func(controller int32, at float64) history.Op {
+		return history.Op{Kind: history.Grant, Outcome: history.OK, Controller: controller, Fence: uint64(controller), Start: second(at), End: second(at)}
+	}
+	handoff := history.Op{Kind: history.Release, Outcome: history.OK, Controller: 1, Fence: 1, Sequence: 1, Start: second(2), End: second(2.1)}
+	run := Run{Stop: second(40), Faults: []Fault{{At: second(10), Healed: second(30), Silenced: []int32{1, 2}}}}
+	transfers := Check(run, []history.Op{grant(1, 1), handoff, grant(2, 3), grant(3, 12)}).Transfers
+	require.Len(t, transfers, 1)
+	require.EqualValues(t, 1, transfers[1][3].Records)
+}

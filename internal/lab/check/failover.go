@@ -69,7 +69,11 @@ func (r *record) measureFailovers() {
 		}
 		if grant != nil {
 			r.summary.RecordsMoved++
-			r.summary.addTransfer(r.run.siteOf(r.leases[owner].grant), r.run.siteOf(grant), Transfer{1, since(fault.At, grant), since(fault.At, write)})
+			from := r.run.siteOf(r.leases[0].grant)
+			if !fault.silenced[from] {
+				from = r.run.siteOf(r.leases[owner].grant)
+			}
+			r.summary.addTransfer(from, r.run.siteOf(grant), Transfer{1, since(fault.At, grant), since(fault.At, write)})
 			r.summary.slice(grant.End).Granted++
 		}
 		if write != nil {

@@ -68,7 +68,7 @@ type Summary struct {
 	Failback tally.Durations `json:"failback"`
 	// Storm runs from when a storm's creates were due until each is written.
 	Storm tally.Durations `json:"storm"`
-	// Transfers has the moved records by the site of their old owner, and then by that of their heir.
+	// Transfers has the moved records by the site of their first owner, or of their last if the first was not silenced, and then by that of their heir.
 	Transfers map[int32]map[int32]Transfer `json:"transfers"`
 	// CalmAcknowledged counts the writes acknowledged before the first fault.
 	CalmAcknowledged int64 `json:"calm_acknowledged"`
