@@ -64,9 +64,18 @@ func (s *Service) queueFor(identity string) chan<- event {
 }
 
 // backlogged reports whether a client's query has waited so long in a queue that it should be refused. A node that has stalled
-// for a second has a few late ones and no backlog, and serves them.
+// for a second has a few late ones and no backlog, and serves them. Other nodes' pulls do not count: a member always has many, and sheds them.
 func (s *Service) backlogged(queue chan<- event, waited time.Duration) bool {
-	return waited > gossip.Deadline && (queue == s.bulk || len(queue) > mostRations)
+	return waited > gossip.Deadline && (queue == s.bulk || s.modestWaiting.Load() > mostRations)
+}
+
+// enqueue counts a client's query as waiting in a queue, until leave is first called.
+func (s *Service) enqueue(queue chan<- event) (leave func()) {
+	if queue == s.bulk {
+		return func() {}
+	}
+	s.modestWaiting.Add(1)
+	return sync.OnceFunc(func() { s.modestWaiting.Add(-1) })
 }
 
 // sheds reports whether another node's request has waited too long to be served. While a flood's requests wait, only those are shed.

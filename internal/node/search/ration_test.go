@@ -183,3 +183,12 @@ func TestAFloodQueuesApartAndIsShedFirst(t *testing.T) {
 		require.True(t, s.sheds(&searchwire.Request{Bulk: true}, 2*maxQueueDelay))
 	})
 }
+
+func TestAStalledMemberServesItsOwnFewQueriesBehindOthersPulls(t *testing.T) {
+	s := &Service{queries: make(chan event, queueLength), bulk: make(chan event, queueLength)}
+	for range queueLength - 1 {
+		s.queries <- event{message: &searchwire.Message{Request: &searchwire.Request{}}}
+	}
+	s.enqueue(s.queries)
+	require.False(t, s.backlogged(s.queries, 2*time.Second))
+}
