@@ -8,3 +8,7 @@ A quarter of the grown fleet has both: its eight regions and their round trips, 
 1. What fills a machine in the calm, by process and by kind of message?
 2. What starts the hand-overs, copies and doubts of a busy calm?
 3. What do a witness, an even layout and the changes to the burst gain?
+
+The quarter then turned out a quarter less busy than the whole, with the same load on each machine. Above 256 machines these tunnels also go cold. So a fourth question needs 264 machines, or 53% of the fleet:
+
+4. What part of the calm grows with the fleet, and does the new build pass where links go cold?
