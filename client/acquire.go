@@ -80,6 +80,8 @@ type terms struct {
 	queue, existing, recall bool
 	create                  *kestrelv1.Creation
 	expiry                  *Expiry
+	// aliases has the changes by key, where an empty one stands for the only record.
+	aliases map[string]*Aliases
 	// withheld leaves it to the caller to disclose the lease.
 	withheld bool
 }
@@ -93,7 +95,7 @@ func (t terms) with(options []AcquireOption) terms {
 
 func (t terms) check(key string) error {
 	home, err := limits.Home(key)
-	problems := []error{err, limits.Name("bundle label", t.bundle), limits.Value(t.create.GetValue()), t.expiry.check()}
+	problems := []error{err, limits.Name("bundle label", t.bundle), limits.Value(t.create.GetValue()), t.expiry.check(), t.checkAliases(key)}
 	for _, mate := range t.create.GetMates() {
 		its, err := limits.Home(mate.Key)
 		if err == nil && its != home {
@@ -119,6 +121,7 @@ func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease
 	// The request may outlive the call, and the lease keeps no part of it.
 	if wanted.create = proto.CloneOf(wanted.create); wanted.create != nil {
 		wanted.create.Expiry = wanted.expiry.message()
+		wanted.addAliases(key)
 	}
 	w := waiter{session: s, ctx: ctx, deadline: time.Now().Add(s.client.timeout), terms: wanted}
 	for {

@@ -38,6 +38,10 @@ var (
 	ErrDenied = fmt.Errorf("%w: permission denied", ErrRefused)
 	// ErrOverQuota says that a new record, or a larger value, would pass an operator's quota.
 	ErrOverQuota = fmt.Errorf("%w: over quota", ErrRefused)
+	// ErrAliasTaken says that another record has an alias, or is itself at the alias's key.
+	ErrAliasTaken = fmt.Errorf("%w: alias taken", ErrRefused)
+	// ErrNoNumber says that a pool of numbers has none that is free.
+	ErrNoNumber = fmt.Errorf("%w: no number", ErrRefused)
 	// ErrCompacted says that a watch or a feed starts before the oldest change that is kept.
 	ErrCompacted = fmt.Errorf("%w: compacted", ErrRefused)
 	// ErrClosed says that the client or the session has been closed.
@@ -88,6 +92,10 @@ func failureError(failure *kestrelv1.Failure) error {
 	switch {
 	case failure.OverQuota:
 		kind = ErrOverQuota
+	case failure.AliasTaken:
+		kind = ErrAliasTaken
+	case failure.NoNumber:
+		kind = ErrNoNumber
 	case kind != nil:
 	case failure.Fenced:
 		kind = errNowFenced

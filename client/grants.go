@@ -81,6 +81,9 @@ func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 		return
 	}
 	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, epoch: grant.Epoch, pushed: grant.RequestId == 0, value: slices.Clip(grant.Value), version: grant.Version}
+	if len(grant.Aliases) > 0 {
+		l.noteAliases(grant.Aliases, grant.Version)
+	}
 	s.leases[l.key] = l
 	delete(s.returned, l.key)
 	l.enterBundle()

@@ -61,6 +61,8 @@ type Lease struct {
 
 	value   []byte
 	version uint64
+	// aliases is nil if the record has had none under this lease.
+	aliases *knownAliases
 	writes  pipeline.Chain[request]
 	// writeTurn is that of the last write which has started.
 	writeTurn uint64

@@ -87,6 +87,7 @@ func recordOf(r *kestrelv1.Record) Record {
 	return Record{
 		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(), OwnerAddress: r.GetOwnerAddress(),
 		Fence: Fence(r.GetFence()), Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(), Expiry: ExpiryOf(r.GetExpiry()),
+		Aliases: r.GetAliases(), IsAlias: r.GetIsAlias(),
 	}
 }
 
@@ -183,7 +184,7 @@ func (c *Client) Put(ctx context.Context, key string, value []byte, fence Fence,
 	if err := m.check(); err != nil {
 		return 0, failf(ErrInvalid, "%v", err)
 	}
-	request := &kestrelv1.PutRequest{Key: key, Fence: uint64(fence), Value: value, ExpectedVersion: m.IfVersion, Expiry: m.Expiry.message()}
+	request := &kestrelv1.PutRequest{Key: key, Fence: uint64(fence), Value: value, ExpectedVersion: m.IfVersion, Expiry: m.Expiry.message(), Aliases: m.Aliases.message()}
 	answered := c.noteWrite(key, fence, len(value))
 	err = c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		response, err := api.Put(ctx, request)

@@ -25,6 +25,10 @@ type Record struct {
 	Queue []string
 	// Expiry is zero if the record never expires.
 	Expiry Expiry
+	// Aliases are in order, and include the record's numbers.
+	Aliases []string
+	// IsAlias marks what Kestrel keeps at an alias's key. Its value names a record that may no longer, or not yet, have the alias: ask [Client.Resolve].
+	IsAlias bool
 }
 
 // Location says where a key's home is stored.
@@ -112,9 +116,11 @@ type Mutation struct {
 	IfVersion *uint64
 	// Expiry, if set, replaces the record's: see [Expires].
 	Expiry *Expiry
+	// Aliases, if set, changes the record's: see [Aliasing].
+	Aliases *Aliases
 }
 
-// A WriteOption adds a condition to a put or delete, or an expiry to a put.
+// A WriteOption adds a condition to a put or delete, or an expiry or aliases to a put.
 type WriteOption func(*Mutation)
 
 // IfVersion refuses the write with [ErrVersionMismatch] unless the record is at this version.

@@ -188,6 +188,7 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 		if expiry := batch[i].Expiry; expiry != nil {
 			batch[i].Expiry = new(*expiry)
 		}
+		batch[i].Aliases = batch[i].Aliases.clone()
 	}
 
 	s.mu.Lock()
@@ -279,6 +280,9 @@ func (m *Mutation) check() error {
 	if m.Delete && m.Expiry != nil {
 		return errors.New("a delete sets no expiry")
 	}
+	if err := m.Aliases.check(); err != nil {
+		return err
+	}
 	if err := limits.Value(m.Value); err != nil {
 		return err
 	}
@@ -316,7 +320,7 @@ func (w *write) encode(l *link, attempt pipeline.Attempt) *kestrelv1.Operation {
 		}
 		*mutation = kestrelv1.Mutation{
 			Key: m.Lease.key, Fence: uint64(m.Lease.fence), Value: m.Value, Delete: m.Delete, ExpectedVersion: m.IfVersion,
-			Sequence: place.Sequence, After: place.After(&w.operation), Expiry: m.Expiry.message(),
+			Sequence: place.Sequence, After: place.After(&w.operation), Expiry: m.Expiry.message(), Aliases: m.Aliases.message(),
 		}
 		d.batch.Mutations = append(d.batch.Mutations, mutation)
 	}
@@ -348,6 +352,9 @@ func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 			l.restore()
 		case err == nil && versions[i] > l.version:
 			l.value, l.version = m.Value, versions[i]
+		}
+		if lists := result.GetAliasLists(); err == nil && m.Aliases != nil && i < len(lists) {
+			l.noteAliases(lists[i].Aliases, versions[i])
 		}
 		l.review()
 	}

@@ -152,6 +152,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Going back to a moment](revert.md): dating changes, and borrowing records from their owners.
 - [Realms have cells of their own](realms.md): keeping homes in some regions.
 - [Records that expire](records-that-expire.md): why each replica keeps its own time.
+- [Aliases and unique numbers](aliases-and-numbers.md): why the pointer is claimed first, and why there are no blocks.
 - [The feed](feed.md): history on disk, and cursors across homes.
 - [Evening out a pool](rebalance.md): why the caller names each move, and no cell keeps a plan.
 - [Finding an owner from memory](routing.md): addresses, a feed of owners, and what a hundred routers cost.

@@ -12,7 +12,7 @@ It ran real processes on five cores of a busy machine, mostly two or three fleet
 | The audit never drew six voters, and none of its short runs asked for them | Reading `audit/chaos/run.go` | `996c9526` gives CI such runs |
 | The audit can raise a false `watch-catches-up`. It ends by killing its actors in turn, so records pass to waiters in the 0.3 s before the watches end | Seed 9004 | Open |
 | A reservation's key may name an amount twice. `cores=3,cores=1` was granted where two cores were left. Only a client that makes its own keys can do that | `guards` | Open |
-| `rebalance --wait -1s` exits 5, not 2. `route` ends at an input line of 1,000 bytes, and answers no later key | `guards` | Open |
+| `rebalance --wait -1s` exits 5, not 2. `route` ends at an input line of 1,000 bytes, and answers no later key | `guards` | Fixed. It took a line of over 64 KiB to end `route` |
 
 ### A region that returns as another is lost
 

@@ -47,6 +47,23 @@ class ClusterTest(ClusterCase):
         changes = self.client.watch(self.key, after=0)
         self.assertEqual(next(c for c in changes if c.kind == "PUT").record.value, b"\xff\x00")
 
+    def test_aliases_and_numbers_follow_their_record(self) -> None:
+        pool, guti, mate = kestrel.Numbers(self.key + "/ip/", 7, 7), self.key + "/guti", self.key + "/mate"
+        session, wanted = self.session("a"), kestrel.Aliases(add=[guti], take=[pool])
+        first = session.create_bundle("pair", {self.key: b"", mate: b""}, aliases={mate: wanted})
+        second = first.mates[0]
+        self.assertEqual((pool.among(first.aliases), pool.among(second.aliases)), (None, 7))
+        self.assertEqual(self.client.resolve(pool.alias(7)).key, mate)
+        self.assertTrue(self.client.get(guti).is_alias)
+        self.assertRaises(kestrel.NoNumber, first.put, b"", aliases=kestrel.Aliases(take=[pool]))
+        self.assertRaises(kestrel.AliasTaken, session.create, self.key + "/rival", b"", aliases=wanted)
+        self.assertRaises(kestrel.Invalid, kestrel.Aliases, add=guti)
+        self.assertEqual(second.put(b"", aliases=kestrel.Aliases(remove=[guti])), 2)
+        self.assertEqual(second.aliases, [pool.alias(7)])
+        self.assertRaises(kestrel.NotFound, self.client.resolve, guti)
+        self.client.put(self.key, b"", first.fence, aliases=kestrel.Aliases(add=[guti]))
+        self.assertEqual(self.client.resolve(guti).aliases, [guti])
+
     def test_records_expire(self) -> None:
         session = self.session("owner")
         session.create(self.key + "/left", b"", expiry=kestrel.Expiry(unowned=1)).release()

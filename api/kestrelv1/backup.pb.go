@@ -90,6 +90,8 @@ const (
 	Reverted_CHANGED Reverted_Outcome = 3
 	// A quota or a limit refuses the unit. It has been returned.
 	Reverted_NO_ROOM Reverted_Outcome = 4
+	// An alias that a record is to get back cannot be claimed. The unit has been returned.
+	Reverted_ALIAS_TAKEN Reverted_Outcome = 5
 )
 
 // Enum value maps for Reverted_Outcome.
@@ -100,13 +102,15 @@ var (
 		2: "DONE",
 		3: "CHANGED",
 		4: "NO_ROOM",
+		5: "ALIAS_TAKEN",
 	}
 	Reverted_Outcome_value = map[string]int32{
-		"WAITING": 0,
-		"READY":   1,
-		"DONE":    2,
-		"CHANGED": 3,
-		"NO_ROOM": 4,
+		"WAITING":     0,
+		"READY":       1,
+		"DONE":        2,
+		"CHANGED":     3,
+		"NO_ROOM":     4,
+		"ALIAS_TAKEN": 5,
 	}
 )
 
@@ -426,8 +430,11 @@ type BackupRecord struct {
 	// name@site of the controller that the record returns to.
 	Origin string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Records of a home with the same bundle label move as one only if this is the same too.
-	Lot           uint64  `protobuf:"varint,8,opt,name=lot,proto3" json:"lot,omitempty"`
-	Expiry        *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Lot    uint64  `protobuf:"varint,8,opt,name=lot,proto3" json:"lot,omitempty"`
+	Expiry *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// As in Record.
+	Aliases       []string `protobuf:"bytes,21,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	IsAlias       bool     `protobuf:"varint,22,opt,name=is_alias,json=isAlias,proto3" json:"is_alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +530,20 @@ func (x *BackupRecord) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *BackupRecord) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetIsAlias() bool {
+	if x != nil {
+		return x.IsAlias
+	}
+	return false
 }
 
 type BackupSummary struct {
@@ -1939,8 +1960,10 @@ func (x *RevertResponse) GetCell() uint64 {
 type Reverted struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Reverted_Outcome       `protobuf:"varint,1,opt,name=outcome,proto3,enum=kestrel.v1.Reverted_Outcome" json:"outcome,omitempty"`
-	// For CHANGED the key, and for NO_ROOM the reason.
-	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For CHANGED the key, and otherwise the reason.
+	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For ALIAS_TAKEN: the alias.
+	Alias         string `protobuf:"bytes,3,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1985,6 +2008,13 @@ func (x *Reverted) GetOutcome() Reverted_Outcome {
 func (x *Reverted) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Reverted) GetAlias() string {
+	if x != nil {
+		return x.Alias
 	}
 	return ""
 }
@@ -2183,10 +2213,13 @@ func (x *Reversal_Seen) GetDigest() uint64 {
 }
 
 type Reversal_Wanted struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Expiry *Expiry                `protobuf:"bytes,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Digest  uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Expiry  *Expiry                `protobuf:"bytes,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Aliases []string               `protobuf:"bytes,10,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// Those of them that the record lacks now.
+	GainedAliases []string `protobuf:"bytes,11,rep,name=gained_aliases,json=gainedAliases,proto3" json:"gained_aliases,omitempty"`
 	// The rest counts only for a record that has to be made again. The first four are as in BackupRecord.
 	Bundle string `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	Pool   string `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -2247,6 +2280,20 @@ func (x *Reversal_Wanted) GetValue() []byte {
 func (x *Reversal_Wanted) GetExpiry() *Expiry {
 	if x != nil {
 		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Reversal_Wanted) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Reversal_Wanted) GetGainedAliases() []string {
+	if x != nil {
+		return x.GainedAliases
 	}
 	return nil
 }
@@ -2319,7 +2366,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x122\n" +
 	"\arecords\x18\x04 \x03(\v2\x18.kestrel.v1.BackupRecordR\arecords\x12\x14\n" +
-	"\x05hosts\x18F \x01(\fR\x05hosts\"\xe8\x01\n" +
+	"\x05hosts\x18F \x01(\fR\x05hosts\"\x9d\x02\n" +
 	"\fBackupRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2329,7 +2376,9 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
 	"\x03lot\x18\b \x01(\x04R\x03lot\x12*\n" +
-	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\"\xe5\x04\n" +
+	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x12\x18\n" +
+	"\aaliases\x18\x15 \x03(\tR\aaliases\x12\x19\n" +
+	"\bis_alias\x18\x16 \x01(\bR\aisAlias\"\xe5\x04\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -2473,7 +2522,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"APPLY_PART\x10\x02\x12\n" +
 	"\n" +
-	"\x06RETURN\x10\x03\"\xb5\x03\n" +
+	"\x06RETURN\x10\x03\"\xf6\x03\n" +
 	"\bReversal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x04seen\x18\x02 \x01(\v2\x19.kestrel.v1.Reversal.SeenR\x04seen\x123\n" +
@@ -2481,11 +2530,14 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x04Seen\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\x1a\xe2\x01\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x1a\xa3\x02\n" +
 	"\x06Wanted\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12*\n" +
-	"\x06expiry\x18\x03 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x12\x16\n" +
+	"\x06expiry\x18\x03 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x12\x18\n" +
+	"\aaliases\x18\n" +
+	" \x03(\tR\aaliases\x12%\n" +
+	"\x0egained_aliases\x18\v \x03(\tR\rgainedAliases\x12\x16\n" +
 	"\x06bundle\x18\x04 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x05 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\x06 \x01(\tR\x06origin\x12\x10\n" +
@@ -2495,16 +2547,18 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x0eRevertResponse\x12*\n" +
 	"\x05units\x18\x01 \x03(\v2\x14.kestrel.v1.RevertedR\x05units\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\x04R\x04cell\"\xa1\x01\n" +
+	"\x04cell\x18\x03 \x01(\x04R\x04cell\"\xc8\x01\n" +
 	"\bReverted\x126\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1c.kestrel.v1.Reverted.OutcomeR\aoutcome\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"E\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05alias\x18\x03 \x01(\tR\x05alias\"V\n" +
 	"\aOutcome\x12\v\n" +
 	"\aWAITING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\b\n" +
 	"\x04DONE\x10\x02\x12\v\n" +
 	"\aCHANGED\x10\x03\x12\v\n" +
-	"\aNO_ROOM\x10\x042\xc6\x04\n" +
+	"\aNO_ROOM\x10\x04\x12\x0f\n" +
+	"\vALIAS_TAKEN\x10\x052\xc6\x04\n" +
 	"\x06Backup\x12F\n" +
 	"\n" +
 	"ReadBackup\x12\x1d.kestrel.v1.ReadBackupRequest\x1a\x17.kestrel.v1.BackupFrame0\x01\x12C\n" +

@@ -231,7 +231,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42, 0}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // Idle names the part of its Expiry that a record has reached.
@@ -281,7 +281,7 @@ func (x Change_Idle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Idle.Descriptor instead.
 func (Change_Idle) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42, 1}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46, 1}
 }
 
 type FeedBatch_Kind int32
@@ -341,7 +341,7 @@ func (x FeedBatch_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FeedBatch_Kind.Descriptor instead.
 func (FeedBatch_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45, 0}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49, 0}
 }
 
 // Failure says why an operation failed. Except for UNKNOWN, it did not and will not take effect.
@@ -364,6 +364,10 @@ type Failure struct {
 	OverQuota bool `protobuf:"varint,140,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
 	// For an acquire that a quota or the certificate refuses: the same holds for all new keys that begin so. It may be empty.
 	RefusedPrefix string `protobuf:"bytes,150,opt,name=refused_prefix,json=refusedPrefix,proto3" json:"refused_prefix,omitempty"`
+	// For REFUSED: another record has an alias that was to be added, or is itself at that key.
+	AliasTaken bool `protobuf:"varint,160,opt,name=alias_taken,json=aliasTaken,proto3" json:"alias_taken,omitempty"`
+	// For REFUSED: records have all the numbers of a pool.
+	NoNumber      bool `protobuf:"varint,161,opt,name=no_number,json=noNumber,proto3" json:"no_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +463,20 @@ func (x *Failure) GetRefusedPrefix() string {
 		return x.RefusedPrefix
 	}
 	return ""
+}
+
+func (x *Failure) GetAliasTaken() bool {
+	if x != nil {
+		return x.AliasTaken
+	}
+	return false
+}
+
+func (x *Failure) GetNoNumber() bool {
+	if x != nil {
+		return x.NoNumber
+	}
+	return false
 }
 
 // Cursor is how far a client has applied the events of one attachment.
@@ -1500,7 +1518,8 @@ type Grant struct {
 	Deleted bool `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Rises with each move of the home. The cells' streams are in no order among themselves, so a lease
 	// belongs to the one that granted it at the highest epoch.
-	Epoch         uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint64   `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Aliases       []string `protobuf:"bytes,12,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1629,13 @@ func (x *Grant) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Grant) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
 }
 
 type CloseSessionRequest struct {
@@ -1864,7 +1890,9 @@ type Creation struct {
 	// beside the host's other reservations, and otherwise the answer is HELD. A cancel leaves it in no pool. It needs `checks_fit`.
 	Capacities map[string]float64 `protobuf:"bytes,3,rep,name=capacities,proto3" json:"capacities,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// For the record and its mates.
-	Expiry        *Expiry `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry *Expiry `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// For the record alone.
+	Aliases       *AliasChange `protobuf:"bytes,5,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1951,13 @@ func (x *Creation) GetCapacities() map[string]float64 {
 func (x *Creation) GetExpiry() *Expiry {
 	if x != nil {
 		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Creation) GetAliases() *AliasChange {
+	if x != nil {
+		return x.Aliases
 	}
 	return nil
 }
@@ -2408,7 +2443,8 @@ type PutRequest struct {
 	Value           []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	ExpectedVersion *uint64                `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// As in Mutation.
-	Expiry        *Expiry `protobuf:"bytes,5,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry        *Expiry      `protobuf:"bytes,5,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Aliases       *AliasChange `protobuf:"bytes,6,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2478,9 +2514,18 @@ func (x *PutRequest) GetExpiry() *Expiry {
 	return nil
 }
 
+func (x *PutRequest) GetAliases() *AliasChange {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 type PutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// If the request changes aliases: all that the record has.
+	Aliases       []string `protobuf:"bytes,2,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2520,6 +2565,13 @@ func (x *PutResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *PutResponse) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
 }
 
 type DeleteRequest struct {
@@ -2635,7 +2687,8 @@ type Mutation struct {
 	// refused if it still names the write, and goes ahead if it does not.
 	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	// If set, replaces the record's expiry, and an empty one ends it. Otherwise that stays as it is.
-	Expiry        *Expiry `protobuf:"bytes,8,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry        *Expiry      `protobuf:"bytes,8,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Aliases       *AliasChange `protobuf:"bytes,9,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2726,6 +2779,13 @@ func (x *Mutation) GetExpiry() *Expiry {
 	return nil
 }
 
+func (x *Mutation) GetAliases() *AliasChange {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 // Expiry has a record deleted once it has been idle for either of two times. Zero is never, and the most is ten years.
 // A restart, a move or a restore may make that later, and nothing makes it earlier.
 type Expiry struct {
@@ -2782,6 +2842,222 @@ func (x *Expiry) GetUnwrittenSeconds() uint32 {
 	return 0
 }
 
+// AliasChange is part of a write, and applies with it or not at all. An alias is a key in any home, at which no record is, and
+// which the caller may write. A record has up to 16. The change needs a majority in the cell of each alias that it adds.
+type AliasChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Add   []string               `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
+	// These go first. One that the record lacks is passed over.
+	Remove []string `protobuf:"bytes,2,rep,name=remove,proto3" json:"remove,omitempty"`
+	// Adds a free number of each pool, unless the record has one of it.
+	Take          []*Numbers `protobuf:"bytes,3,rep,name=take,proto3" json:"take,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AliasChange) Reset() {
+	*x = AliasChange{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AliasChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AliasChange) ProtoMessage() {}
+
+func (x *AliasChange) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AliasChange.ProtoReflect.Descriptor instead.
+func (*AliasChange) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AliasChange) GetAdd() []string {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *AliasChange) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *AliasChange) GetTake() []*Numbers {
+	if x != nil {
+		return x.Take
+	}
+	return nil
+}
+
+// Numbers is a pool of unique numbers. Each is an alias: the prefix, and then the number in decimal.
+type Numbers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It ends in a slash.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Both are in the pool, and below 2^53.
+	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Numbers) Reset() {
+	*x = Numbers{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Numbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Numbers) ProtoMessage() {}
+
+func (x *Numbers) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
+func (*Numbers) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Numbers) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Numbers) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Numbers) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// AliasList is the aliases of one record, in order.
+type AliasList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AliasList) Reset() {
+	*x = AliasList{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AliasList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AliasList) ProtoMessage() {}
+
+func (x *AliasList) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AliasList.ProtoReflect.Descriptor instead.
+func (*AliasList) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *AliasList) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+type ResolveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRequest) Reset() {
+	*x = ResolveRequest{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRequest) ProtoMessage() {}
+
+func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
+func (*ResolveRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ResolveRequest) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional. The session need not be open on this node.
@@ -2802,7 +3078,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +3090,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +3103,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchRequest) GetSession() string {
@@ -2868,14 +3144,16 @@ func (x *BatchRequest) GetLastAttempt() bool {
 type BatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new version of each record.
-	Versions      []uint64 `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Versions []uint64 `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// If the batch changes aliases: those of each record.
+	AliasLists    []*AliasList `protobuf:"bytes,2,rep,name=alias_lists,json=aliasLists,proto3" json:"alias_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3165,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,12 +3178,19 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BatchResponse) GetVersions() []uint64 {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *BatchResponse) GetAliasLists() []*AliasList {
+	if x != nil {
+		return x.AliasLists
 	}
 	return nil
 }
@@ -2924,7 +3209,7 @@ type OperateRequest struct {
 
 func (x *OperateRequest) Reset() {
 	*x = OperateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3221,7 @@ func (x *OperateRequest) String() string {
 func (*OperateRequest) ProtoMessage() {}
 
 func (x *OperateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3234,7 @@ func (x *OperateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateRequest.ProtoReflect.Descriptor instead.
 func (*OperateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OperateRequest) GetSession() string {
@@ -2993,7 +3278,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3290,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3303,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -3130,7 +3415,7 @@ type OperateResponse struct {
 
 func (x *OperateResponse) Reset() {
 	*x = OperateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3427,7 @@ func (x *OperateResponse) String() string {
 func (*OperateResponse) ProtoMessage() {}
 
 func (x *OperateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3440,7 @@ func (x *OperateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateResponse.ProtoReflect.Descriptor instead.
 func (*OperateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OperateResponse) GetResults() []*OperationResult {
@@ -3184,15 +3469,17 @@ type OperationResult struct {
 	ReturnedFence uint64 `protobuf:"varint,8,opt,name=returned_fence,json=returnedFence,proto3" json:"returned_fence,omitempty"`
 	// For a batch, while a machine on its way is busy: writes to this home cost least if they are sent together,
 	// beat_in_us from now and every beat_period_us before or after. A client may ignore it.
-	BeatPeriodUs  uint32 `protobuf:"varint,14,opt,name=beat_period_us,json=beatPeriodUs,proto3" json:"beat_period_us,omitempty"`
-	BeatInUs      uint32 `protobuf:"varint,15,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
+	BeatPeriodUs uint32 `protobuf:"varint,14,opt,name=beat_period_us,json=beatPeriodUs,proto3" json:"beat_period_us,omitempty"`
+	BeatInUs     uint32 `protobuf:"varint,15,opt,name=beat_in_us,json=beatInUs,proto3" json:"beat_in_us,omitempty"`
+	// As in BatchResponse.
+	AliasLists    []*AliasList `protobuf:"bytes,16,rep,name=alias_lists,json=aliasLists,proto3" json:"alias_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3491,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3504,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OperationResult) GetTag() uint64 {
@@ -3290,6 +3577,13 @@ func (x *OperationResult) GetBeatInUs() uint32 {
 	return 0
 }
 
+func (x *OperationResult) GetAliasLists() []*AliasList {
+	if x != nil {
+		return x.AliasLists
+	}
+	return nil
+}
+
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3306,14 +3600,17 @@ type Record struct {
 	// What the owner gave as its `address`.
 	OwnerAddress string `protobuf:"bytes,80,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Unset if the record never expires.
-	Expiry        *Expiry `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry  *Expiry  `protobuf:"bytes,20,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Aliases []string `protobuf:"bytes,21,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// This is what Kestrel keeps at an alias's key. Its value is the key of a record that has, had or is about to get the alias.
+	IsAlias       bool `protobuf:"varint,22,opt,name=is_alias,json=isAlias,proto3" json:"is_alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3622,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3635,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Record) GetKey() string {
@@ -3411,6 +3708,20 @@ func (x *Record) GetExpiry() *Expiry {
 	return nil
 }
 
+func (x *Record) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Record) GetIsAlias() bool {
+	if x != nil {
+		return x.IsAlias
+	}
+	return false
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3423,7 +3734,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3746,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3759,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -3474,7 +3785,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3797,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3810,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetResponse) GetRecord() *Record {
@@ -3531,7 +3842,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3854,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3867,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -3624,7 +3935,7 @@ type ReadPoint struct {
 
 func (x *ReadPoint) Reset() {
 	*x = ReadPoint{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3947,7 @@ func (x *ReadPoint) String() string {
 func (*ReadPoint) ProtoMessage() {}
 
 func (x *ReadPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3960,7 @@ func (x *ReadPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPoint.ProtoReflect.Descriptor instead.
 func (*ReadPoint) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadPoint) GetCell() uint64 {
@@ -3701,7 +4012,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +4024,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +4037,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListResponse) GetRecords() []*Record {
@@ -3771,7 +4082,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +4094,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +4107,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -3834,7 +4145,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +4157,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4170,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -3900,7 +4211,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4223,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4236,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -3993,7 +4304,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4316,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4329,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -4080,7 +4391,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4403,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4416,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FeedResponse) GetBatches() []*FeedBatch {
@@ -4150,7 +4461,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4473,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4486,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FeedBatch) GetKind() FeedBatch_Kind {
@@ -4294,7 +4605,7 @@ type Heritage struct {
 
 func (x *Heritage) Reset() {
 	*x = Heritage{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4306,7 +4617,7 @@ func (x *Heritage) String() string {
 func (*Heritage) ProtoMessage() {}
 
 func (x *Heritage) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4319,7 +4630,7 @@ func (x *Heritage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heritage.ProtoReflect.Descriptor instead.
 func (*Heritage) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Heritage) GetOrigin() string {
@@ -4345,7 +4656,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4668,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4681,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LocateRequest) GetKey() string {
@@ -4395,7 +4706,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4718,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4731,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LocateResponse) GetCell() string {
@@ -4460,7 +4771,7 @@ type PeersRequest struct {
 
 func (x *PeersRequest) Reset() {
 	*x = PeersRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4783,7 @@ func (x *PeersRequest) String() string {
 func (*PeersRequest) ProtoMessage() {}
 
 func (x *PeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[49]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4796,7 @@ func (x *PeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeersRequest.ProtoReflect.Descriptor instead.
 func (*PeersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PeersRequest) GetPool() string {
@@ -4507,7 +4818,7 @@ type PeersResponse struct {
 
 func (x *PeersResponse) Reset() {
 	*x = PeersResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4830,7 @@ func (x *PeersResponse) String() string {
 func (*PeersResponse) ProtoMessage() {}
 
 func (x *PeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[50]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4843,7 @@ func (x *PeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeersResponse.ProtoReflect.Descriptor instead.
 func (*PeersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PeersResponse) GetPeers() []*Peer {
@@ -4567,7 +4878,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4890,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[51]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4903,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Peer) GetName() string {
@@ -4655,7 +4966,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4978,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[52]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4991,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -4705,7 +5016,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +5028,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +5041,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{57}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -4766,7 +5077,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4778,7 +5089,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4791,7 +5102,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -4876,7 +5187,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +5199,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +5212,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -4922,13 +5233,14 @@ type Creation_Mate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Aliases       *AliasChange           `protobuf:"bytes,3,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Creation_Mate) Reset() {
 	*x = Creation_Mate{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4940,7 +5252,7 @@ func (x *Creation_Mate) String() string {
 func (*Creation_Mate) ProtoMessage() {}
 
 func (x *Creation_Mate) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4970,12 +5282,19 @@ func (x *Creation_Mate) GetValue() []byte {
 	return nil
 }
 
+func (x *Creation_Mate) GetAliases() *AliasChange {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 var File_kestrel_v1_ownership_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"\x1akestrel/v1/ownership.proto\x12\n" +
-	"kestrel.v1\"\xc0\x03\n" +
+	"kestrel.v1\"\x80\x04\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.kestrel.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -4986,7 +5305,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05final\x18\a \x01(\bR\x05final\x12\x1e\n" +
 	"\n" +
 	"over_quota\x18\x8c\x01 \x01(\bR\toverQuota\x12&\n" +
-	"\x0erefused_prefix\x18\x96\x01 \x01(\tR\rrefusedPrefix\"\xa1\x01\n" +
+	"\x0erefused_prefix\x18\x96\x01 \x01(\tR\rrefusedPrefix\x12 \n" +
+	"\valias_taken\x18\xa0\x01 \x01(\bR\n" +
+	"aliasTaken\x12\x1c\n" +
+	"\tno_number\x18\xa1\x01 \x01(\bR\bnoNumber\"\xa1\x01\n" +
 	"\x06Reason\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +
@@ -5120,7 +5442,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
 	"\x06MOVING\x10\x02\x12\t\n" +
-	"\x05MOVED\x10\x03J\x04\b\x04\x10\x05\"\xa5\x02\n" +
+	"\x05MOVED\x10\x03J\x04\b\x04\x10\x05\"\xbf\x02\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -5134,7 +5456,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x0ebundle_follows\x18\t \x01(\bR\rbundleFollows\x12\x18\n" +
 	"\adeleted\x18\n" +
 	" \x01(\bR\adeleted\x12\x14\n" +
-	"\x05epoch\x18\v \x01(\x04R\x05epoch\"I\n" +
+	"\x05epoch\x18\v \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aaliases\x18\f \x03(\tR\aaliases\"I\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x18\n" +
 	"\acrashed\x18\x02 \x01(\bR\acrashed\"\x16\n" +
@@ -5155,17 +5478,19 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	" \x01(\x04R\tkeepFence\x12\x1d\n" +
 	"\n" +
 	"recall_for\x18\v \x01(\x06R\trecallFor\x12!\n" +
-	"\fshares_lease\x18\f \x01(\bR\vsharesLease\"\xb2\x02\n" +
+	"\fshares_lease\x18\f \x01(\bR\vsharesLease\"\x98\x03\n" +
 	"\bCreation\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
 	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x12D\n" +
 	"\n" +
 	"capacities\x18\x03 \x03(\v2$.kestrel.v1.Creation.CapacitiesEntryR\n" +
 	"capacities\x12*\n" +
-	"\x06expiry\x18\x04 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x1a.\n" +
+	"\x06expiry\x18\x04 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x121\n" +
+	"\aaliases\x18\x05 \x01(\v2\x17.kestrel.v1.AliasChangeR\aaliases\x1aa\n" +
 	"\x04Mate\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x1a=\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x121\n" +
+	"\aaliases\x18\x03 \x01(\v2\x17.kestrel.v1.AliasChangeR\aaliases\x1a=\n" +
 	"\x0fCapacitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb1\x01\n" +
@@ -5202,23 +5527,25 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x15PrepareHandoffRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"\x18\n" +
-	"\x16PrepareHandoffResponse\"\xbb\x01\n" +
+	"\x16PrepareHandoffResponse\"\xee\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12.\n" +
 	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12*\n" +
-	"\x06expiry\x18\x05 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiryB\x13\n" +
-	"\x11_expected_version\"'\n" +
+	"\x06expiry\x18\x05 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x121\n" +
+	"\aaliases\x18\x06 \x01(\v2\x17.kestrel.v1.AliasChangeR\aaliasesB\x13\n" +
+	"\x11_expected_version\"A\n" +
 	"\vPutResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"|\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aaliases\x18\x02 \x03(\tR\aaliases\"|\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
 	"\x11_expected_version\"\x10\n" +
-	"\x0eDeleteResponse\"\x83\x02\n" +
+	"\x0eDeleteResponse\"\xb6\x02\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -5227,20 +5554,35 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\a \x01(\x04R\x05after\x12*\n" +
-	"\x06expiry\x18\b \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiryB\x13\n" +
+	"\x06expiry\x18\b \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x121\n" +
+	"\aaliases\x18\t \x01(\v2\x17.kestrel.v1.AliasChangeR\aaliasesB\x13\n" +
 	"\x11_expected_version\"^\n" +
 	"\x06Expiry\x12'\n" +
 	"\x0funowned_seconds\x18\x01 \x01(\rR\x0eunownedSeconds\x12+\n" +
-	"\x11unwritten_seconds\x18\x02 \x01(\rR\x10unwrittenSeconds\"\xb4\x01\n" +
+	"\x11unwritten_seconds\x18\x02 \x01(\rR\x10unwrittenSeconds\"`\n" +
+	"\vAliasChange\x12\x10\n" +
+	"\x03add\x18\x01 \x03(\tR\x03add\x12\x16\n" +
+	"\x06remove\x18\x02 \x03(\tR\x06remove\x12'\n" +
+	"\x04take\x18\x03 \x03(\v2\x13.kestrel.v1.NumbersR\x04take\"K\n" +
+	"\aNumbers\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"%\n" +
+	"\tAliasList\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\tR\aaliases\"&\n" +
+	"\x0eResolveRequest\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\tR\x05alias\"\xb4\x01\n" +
 	"\fBatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.kestrel.v1.MutationR\tmutations\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12!\n" +
-	"\flast_attempt\x18\x05 \x01(\bR\vlastAttempt\"+\n" +
+	"\flast_attempt\x18\x05 \x01(\bR\vlastAttempt\"c\n" +
 	"\rBatchResponse\x12\x1a\n" +
-	"\bversions\x18\x01 \x03(\x04R\bversions\"\x90\x01\n" +
+	"\bversions\x18\x01 \x03(\x04R\bversions\x126\n" +
+	"\valias_lists\x18\x02 \x03(\v2\x15.kestrel.v1.AliasListR\n" +
+	"aliasLists\"\x90\x01\n" +
 	"\x0eOperateRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x125\n" +
 	"\n" +
@@ -5258,7 +5600,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03get\x18\a \x01(\v2\x16.kestrel.v1.GetRequestH\x00R\x03getB\x06\n" +
 	"\x04kind\"H\n" +
 	"\x0fOperateResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xe8\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xa0\x03\n" +
 	"\x0fOperationResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1a\n" +
@@ -5270,7 +5612,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x0ereturned_fence\x18\b \x01(\x04R\rreturnedFence\x12$\n" +
 	"\x0ebeat_period_us\x18\x0e \x01(\rR\fbeatPeriodUs\x12\x1c\n" +
 	"\n" +
-	"beat_in_us\x18\x0f \x01(\rR\bbeatInUs\"\x89\x02\n" +
+	"beat_in_us\x18\x0f \x01(\rR\bbeatInUs\x126\n" +
+	"\valias_lists\x18\x10 \x03(\v2\x15.kestrel.v1.AliasListR\n" +
+	"aliasLists\"\xbe\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -5281,7 +5625,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
 	"\x05queue\x18\b \x03(\tR\x05queue\x12#\n" +
 	"\rowner_address\x18P \x01(\tR\fownerAddress\x12*\n" +
-	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\"=\n" +
+	"\x06expiry\x18\x14 \x01(\v2\x12.kestrel.v1.ExpiryR\x06expiry\x12\x18\n" +
+	"\aaliases\x18\x15 \x03(\tR\aaliases\x12\x19\n" +
+	"\bis_alias\x18\x16 \x01(\bR\aisAlias\"=\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
@@ -5425,7 +5771,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\funused_cells\x18\x96\x01 \x03(\x04R\vunusedCells\"I\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\x04R\tremaining\x12\x1a\n" +
-	"\breversed\x18\x02 \x01(\bR\breversed2\x84\v\n" +
+	"\breversed\x18\x02 \x01(\bR\breversed2\xc4\v\n" +
 	"\tOwnership\x12N\n" +
 	"\vOpenSession\x12\x1e.kestrel.v1.OpenSessionRequest\x1a\x1f.kestrel.v1.OpenSessionResponse\x12<\n" +
 	"\x05Renew\x12\x18.kestrel.v1.RenewRequest\x1a\x19.kestrel.v1.RenewResponse\x12D\n" +
@@ -5440,7 +5786,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06Delete\x12\x19.kestrel.v1.DeleteRequest\x1a\x1a.kestrel.v1.DeleteResponse\x12<\n" +
 	"\x05Batch\x12\x18.kestrel.v1.BatchRequest\x1a\x19.kestrel.v1.BatchResponse\x12F\n" +
 	"\aOperate\x12\x1a.kestrel.v1.OperateRequest\x1a\x1b.kestrel.v1.OperateResponse(\x010\x01\x126\n" +
-	"\x03Get\x12\x16.kestrel.v1.GetRequest\x1a\x17.kestrel.v1.GetResponse\x129\n" +
+	"\x03Get\x12\x16.kestrel.v1.GetRequest\x1a\x17.kestrel.v1.GetResponse\x12>\n" +
+	"\aResolve\x12\x1a.kestrel.v1.ResolveRequest\x1a\x17.kestrel.v1.GetResponse\x129\n" +
 	"\x04List\x12\x17.kestrel.v1.ListRequest\x1a\x18.kestrel.v1.ListResponse\x12>\n" +
 	"\x05Watch\x12\x18.kestrel.v1.WatchRequest\x1a\x19.kestrel.v1.WatchResponse0\x01\x12;\n" +
 	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse0\x01\x12?\n" +
@@ -5462,7 +5809,7 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
@@ -5497,37 +5844,41 @@ var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(*DeleteResponse)(nil),         // 30: kestrel.v1.DeleteResponse
 	(*Mutation)(nil),               // 31: kestrel.v1.Mutation
 	(*Expiry)(nil),                 // 32: kestrel.v1.Expiry
-	(*BatchRequest)(nil),           // 33: kestrel.v1.BatchRequest
-	(*BatchResponse)(nil),          // 34: kestrel.v1.BatchResponse
-	(*OperateRequest)(nil),         // 35: kestrel.v1.OperateRequest
-	(*Operation)(nil),              // 36: kestrel.v1.Operation
-	(*OperateResponse)(nil),        // 37: kestrel.v1.OperateResponse
-	(*OperationResult)(nil),        // 38: kestrel.v1.OperationResult
-	(*Record)(nil),                 // 39: kestrel.v1.Record
-	(*GetRequest)(nil),             // 40: kestrel.v1.GetRequest
-	(*GetResponse)(nil),            // 41: kestrel.v1.GetResponse
-	(*ListRequest)(nil),            // 42: kestrel.v1.ListRequest
-	(*ReadPoint)(nil),              // 43: kestrel.v1.ReadPoint
-	(*ListResponse)(nil),           // 44: kestrel.v1.ListResponse
-	(*WatchRequest)(nil),           // 45: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),          // 46: kestrel.v1.WatchResponse
-	(*Change)(nil),                 // 47: kestrel.v1.Change
-	(*FeedRequest)(nil),            // 48: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),           // 49: kestrel.v1.FeedResponse
-	(*FeedBatch)(nil),              // 50: kestrel.v1.FeedBatch
-	(*Heritage)(nil),               // 51: kestrel.v1.Heritage
-	(*LocateRequest)(nil),          // 52: kestrel.v1.LocateRequest
-	(*LocateResponse)(nil),         // 53: kestrel.v1.LocateResponse
-	(*PeersRequest)(nil),           // 54: kestrel.v1.PeersRequest
-	(*PeersResponse)(nil),          // 55: kestrel.v1.PeersResponse
-	(*Peer)(nil),                   // 56: kestrel.v1.Peer
-	(*RevokeRequest)(nil),          // 57: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 58: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),           // 59: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),          // 60: kestrel.v1.DrainResponse
-	(*Creation_Mate)(nil),          // 61: kestrel.v1.Creation.Mate
-	nil,                            // 62: kestrel.v1.Creation.CapacitiesEntry
-	nil,                            // 63: kestrel.v1.FeedRequest.CursorEntry
+	(*AliasChange)(nil),            // 33: kestrel.v1.AliasChange
+	(*Numbers)(nil),                // 34: kestrel.v1.Numbers
+	(*AliasList)(nil),              // 35: kestrel.v1.AliasList
+	(*ResolveRequest)(nil),         // 36: kestrel.v1.ResolveRequest
+	(*BatchRequest)(nil),           // 37: kestrel.v1.BatchRequest
+	(*BatchResponse)(nil),          // 38: kestrel.v1.BatchResponse
+	(*OperateRequest)(nil),         // 39: kestrel.v1.OperateRequest
+	(*Operation)(nil),              // 40: kestrel.v1.Operation
+	(*OperateResponse)(nil),        // 41: kestrel.v1.OperateResponse
+	(*OperationResult)(nil),        // 42: kestrel.v1.OperationResult
+	(*Record)(nil),                 // 43: kestrel.v1.Record
+	(*GetRequest)(nil),             // 44: kestrel.v1.GetRequest
+	(*GetResponse)(nil),            // 45: kestrel.v1.GetResponse
+	(*ListRequest)(nil),            // 46: kestrel.v1.ListRequest
+	(*ReadPoint)(nil),              // 47: kestrel.v1.ReadPoint
+	(*ListResponse)(nil),           // 48: kestrel.v1.ListResponse
+	(*WatchRequest)(nil),           // 49: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),          // 50: kestrel.v1.WatchResponse
+	(*Change)(nil),                 // 51: kestrel.v1.Change
+	(*FeedRequest)(nil),            // 52: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),           // 53: kestrel.v1.FeedResponse
+	(*FeedBatch)(nil),              // 54: kestrel.v1.FeedBatch
+	(*Heritage)(nil),               // 55: kestrel.v1.Heritage
+	(*LocateRequest)(nil),          // 56: kestrel.v1.LocateRequest
+	(*LocateResponse)(nil),         // 57: kestrel.v1.LocateResponse
+	(*PeersRequest)(nil),           // 58: kestrel.v1.PeersRequest
+	(*PeersResponse)(nil),          // 59: kestrel.v1.PeersResponse
+	(*Peer)(nil),                   // 60: kestrel.v1.Peer
+	(*RevokeRequest)(nil),          // 61: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 62: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 63: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 64: kestrel.v1.DrainResponse
+	(*Creation_Mate)(nil),          // 65: kestrel.v1.Creation.Mate
+	nil,                            // 66: kestrel.v1.Creation.CapacitiesEntry
+	nil,                            // 67: kestrel.v1.FeedRequest.CursorEntry
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -5538,88 +5889,97 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	1,  // 5: kestrel.v1.SessionEvent.kind:type_name -> kestrel.v1.SessionEvent.Kind
 	15, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
 	19, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
-	61, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
-	62, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
+	65, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
+	66, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
 	32, // 10: kestrel.v1.Creation.expiry:type_name -> kestrel.v1.Expiry
-	15, // 11: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
-	6,  // 12: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
-	32, // 13: kestrel.v1.PutRequest.expiry:type_name -> kestrel.v1.Expiry
-	32, // 14: kestrel.v1.Mutation.expiry:type_name -> kestrel.v1.Expiry
-	31, // 15: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
-	36, // 16: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
-	33, // 17: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
-	18, // 18: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
-	21, // 19: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
-	23, // 20: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
-	40, // 21: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
-	38, // 22: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
-	5,  // 23: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
-	20, // 24: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
-	39, // 25: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
-	32, // 26: kestrel.v1.Record.expiry:type_name -> kestrel.v1.Expiry
-	39, // 27: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
-	43, // 28: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
-	43, // 29: kestrel.v1.ReadPoint.others:type_name -> kestrel.v1.ReadPoint
-	39, // 30: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	43, // 31: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
-	47, // 32: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
-	2,  // 33: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	39, // 34: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	51, // 35: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
-	3,  // 36: kestrel.v1.Change.expired:type_name -> kestrel.v1.Change.Idle
-	63, // 37: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
-	50, // 38: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
-	4,  // 39: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
-	47, // 40: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
-	39, // 41: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
-	56, // 42: kestrel.v1.PeersResponse.peers:type_name -> kestrel.v1.Peer
-	7,  // 43: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	9,  // 44: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	9,  // 45: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	12, // 46: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	16, // 47: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	18, // 48: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	21, // 49: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	23, // 50: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	25, // 51: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	27, // 52: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	29, // 53: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	33, // 54: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	35, // 55: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	40, // 56: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	42, // 57: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	45, // 58: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	48, // 59: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	52, // 60: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	54, // 61: kestrel.v1.Ownership.Peers:input_type -> kestrel.v1.PeersRequest
-	57, // 62: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	59, // 63: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	8,  // 64: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	10, // 65: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	10, // 66: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	13, // 67: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	17, // 68: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	20, // 69: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	22, // 70: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	24, // 71: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	26, // 72: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	28, // 73: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	30, // 74: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	34, // 75: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	37, // 76: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	41, // 77: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	44, // 78: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	46, // 79: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	49, // 80: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	53, // 81: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	55, // 82: kestrel.v1.Ownership.Peers:output_type -> kestrel.v1.PeersResponse
-	58, // 83: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	60, // 84: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	64, // [64:85] is the sub-list for method output_type
-	43, // [43:64] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 11: kestrel.v1.Creation.aliases:type_name -> kestrel.v1.AliasChange
+	15, // 12: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
+	6,  // 13: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
+	32, // 14: kestrel.v1.PutRequest.expiry:type_name -> kestrel.v1.Expiry
+	33, // 15: kestrel.v1.PutRequest.aliases:type_name -> kestrel.v1.AliasChange
+	32, // 16: kestrel.v1.Mutation.expiry:type_name -> kestrel.v1.Expiry
+	33, // 17: kestrel.v1.Mutation.aliases:type_name -> kestrel.v1.AliasChange
+	34, // 18: kestrel.v1.AliasChange.take:type_name -> kestrel.v1.Numbers
+	31, // 19: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
+	35, // 20: kestrel.v1.BatchResponse.alias_lists:type_name -> kestrel.v1.AliasList
+	40, // 21: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
+	37, // 22: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
+	18, // 23: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
+	21, // 24: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
+	23, // 25: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
+	44, // 26: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
+	42, // 27: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
+	5,  // 28: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
+	20, // 29: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
+	43, // 30: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
+	35, // 31: kestrel.v1.OperationResult.alias_lists:type_name -> kestrel.v1.AliasList
+	32, // 32: kestrel.v1.Record.expiry:type_name -> kestrel.v1.Expiry
+	43, // 33: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
+	47, // 34: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
+	47, // 35: kestrel.v1.ReadPoint.others:type_name -> kestrel.v1.ReadPoint
+	43, // 36: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	47, // 37: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	51, // 38: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	2,  // 39: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
+	43, // 40: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	55, // 41: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
+	3,  // 42: kestrel.v1.Change.expired:type_name -> kestrel.v1.Change.Idle
+	67, // 43: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	54, // 44: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
+	4,  // 45: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
+	51, // 46: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
+	43, // 47: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
+	60, // 48: kestrel.v1.PeersResponse.peers:type_name -> kestrel.v1.Peer
+	33, // 49: kestrel.v1.Creation.Mate.aliases:type_name -> kestrel.v1.AliasChange
+	7,  // 50: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	9,  // 51: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	9,  // 52: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	12, // 53: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	16, // 54: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	18, // 55: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	21, // 56: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	23, // 57: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	25, // 58: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	27, // 59: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	29, // 60: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	37, // 61: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	39, // 62: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	44, // 63: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	36, // 64: kestrel.v1.Ownership.Resolve:input_type -> kestrel.v1.ResolveRequest
+	46, // 65: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	49, // 66: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	52, // 67: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	56, // 68: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	58, // 69: kestrel.v1.Ownership.Peers:input_type -> kestrel.v1.PeersRequest
+	61, // 70: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	63, // 71: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	8,  // 72: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	10, // 73: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	10, // 74: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	13, // 75: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	17, // 76: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	20, // 77: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	22, // 78: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	24, // 79: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	26, // 80: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	28, // 81: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	30, // 82: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	38, // 83: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	41, // 84: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	45, // 85: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	45, // 86: kestrel.v1.Ownership.Resolve:output_type -> kestrel.v1.GetResponse
+	48, // 87: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	50, // 88: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	53, // 89: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	57, // 90: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	59, // 91: kestrel.v1.Ownership.Peers:output_type -> kestrel.v1.PeersResponse
+	62, // 92: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	64, // 93: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	72, // [72:94] is the sub-list for method output_type
+	50, // [50:72] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -5632,23 +5992,23 @@ func file_kestrel_v1_ownership_proto_init() {
 	file_kestrel_v1_ownership_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[24].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[26].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[31].OneofWrappers = []any{
+	file_kestrel_v1_ownership_proto_msgTypes[35].OneofWrappers = []any{
 		(*Operation_Batch)(nil),
 		(*Operation_Acquire)(nil),
 		(*Operation_Cancel)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_kestrel_v1_ownership_proto_msgTypes[40].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[41].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[43].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[44].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[45].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   59,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

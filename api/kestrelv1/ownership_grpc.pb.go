@@ -48,6 +48,7 @@ const (
 	Ownership_Batch_FullMethodName          = "/kestrel.v1.Ownership/Batch"
 	Ownership_Operate_FullMethodName        = "/kestrel.v1.Ownership/Operate"
 	Ownership_Get_FullMethodName            = "/kestrel.v1.Ownership/Get"
+	Ownership_Resolve_FullMethodName        = "/kestrel.v1.Ownership/Resolve"
 	Ownership_List_FullMethodName           = "/kestrel.v1.Ownership/List"
 	Ownership_Watch_FullMethodName          = "/kestrel.v1.Ownership/Watch"
 	Ownership_Feed_FullMethodName           = "/kestrel.v1.Ownership/Feed"
@@ -98,6 +99,8 @@ type OwnershipClient interface {
 	Operate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[OperateRequest, OperateResponse], error)
 	// Get reads a record linearizably.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// Resolve reads the record that has an alias, linearizably. The caller must be allowed to read both keys.
+	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// List reads a page of records in key order. The part from each cell is linearizable.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// Watch streams the changes under a prefix of one home.
@@ -277,6 +280,16 @@ func (c *ownershipClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *ownershipClient) Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*GetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetResponse)
+	err := c.cc.Invoke(ctx, Ownership_Resolve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ownershipClient) List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListResponse)
@@ -406,6 +419,8 @@ type OwnershipServer interface {
 	Operate(grpc.BidiStreamingServer[OperateRequest, OperateResponse]) error
 	// Get reads a record linearizably.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// Resolve reads the record that has an alias, linearizably. The caller must be allowed to read both keys.
+	Resolve(context.Context, *ResolveRequest) (*GetResponse, error)
 	// List reads a page of records in key order. The part from each cell is linearizable.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Watch streams the changes under a prefix of one home.
@@ -471,6 +486,9 @@ func (UnimplementedOwnershipServer) Operate(grpc.BidiStreamingServer[OperateRequ
 }
 func (UnimplementedOwnershipServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedOwnershipServer) Resolve(context.Context, *ResolveRequest) (*GetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
 }
 func (UnimplementedOwnershipServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -737,6 +755,24 @@ func _Ownership_Get_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ownership_Resolve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OwnershipServer).Resolve(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ownership_Resolve_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OwnershipServer).Resolve(ctx, req.(*ResolveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ownership_List_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRequest)
 	if err := dec(in); err != nil {
@@ -899,6 +935,10 @@ var Ownership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Get",
 			Handler:    _Ownership_Get_Handler,
+		},
+		{
+			MethodName: "Resolve",
+			Handler:    _Ownership_Resolve_Handler,
 		},
 		{
 			MethodName: "List",

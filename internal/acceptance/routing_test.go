@@ -34,6 +34,12 @@ func TestAFrontEndFindsOwners(t *testing.T) {
 	printed, _ := lines.Output()
 	require.Regexp(t, `error=.*\n.*address=10.0.0.1:80 fence=\d+ behind=false\n`, string(printed))
 	require.Equal(t, 6, lines.ProcessState.ExitCode())
+	lines = o.Command("route", "*/calls/")
+	lines.Stdin = strings.NewReader(strings.Repeat("x", 100_000) + "\n" + key)
+	printed, _ = lines.Output()
+	require.Regexp(t, `^"x+" error=.*limit is 512"\n.*address=10.0.0.1:80 .*\n$`, string(printed))
+	require.Equal(t, 2, lines.ProcessState.ExitCode())
+	o.Expect(2, "negative", "rebalance", "--pool", "calls", "--wait", "-1s")
 
 	router, err := c.Router("*/calls/")
 	require.NoError(t, err)

@@ -46,6 +46,9 @@ type change struct {
 func changeCommand(command *cobra.Command, run func(ctx context.Context, c change, args []string) error) *cobra.Command {
 	wait := command.Flags().Duration("wait", defaultWait, "watch the change for at most this long")
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) error {
+		if *wait < 0 {
+			return usagef("--wait %v is negative", *wait)
+		}
 		return run(ctx, change{c, kestrelv1.NewAdminClient(c.Conn()), time.Now().Add(*wait)}, args)
 	})
 }

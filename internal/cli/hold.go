@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -54,13 +55,18 @@ func (c *connection) printEvent(kind client.EventKind, lease *client.Lease) erro
 		Key   string           `json:"key"`
 		Fence client.Fence     `json:"fence"`
 		jsonValue
-		Version *uint64 `json:"version,omitempty"`
+		Version *uint64  `json:"version,omitempty"`
+		Aliases []string `json:"aliases,omitempty"`
 	}{Event: kind, Key: lease.Key(), Fence: lease.Fence()}
 	line := fmt.Sprintf("%s %s fence=%d", kind, lease.Key(), lease.Fence())
 	if kind == client.Granted {
 		value, version := lease.Value()
 		object.jsonValue, object.Version = valueJSON(value), &version
-		line += fmt.Sprintf(" version=%d value=%q", version, value)
+		line += fmt.Sprintf(" version=%d", version)
+		if object.Aliases = lease.Aliases(); len(object.Aliases) > 0 {
+			line += " aliases=" + strings.Join(object.Aliases, ",")
+		}
+		line += fmt.Sprintf(" value=%q", value)
 	}
 	return c.print(object, "%s", line)
 }

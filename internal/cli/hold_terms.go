@@ -14,6 +14,7 @@ type holdTerms struct {
 	wait, ifExists, request bool
 	bundle, value           string
 	expiry                  func() *client.Expiry
+	aliases                 *aliasTerms
 }
 
 func holdFlags(command *cobra.Command) *holdTerms {
@@ -23,7 +24,7 @@ func holdFlags(command *cobra.Command) *holdTerms {
 	flags.BoolVar(&t.request, "request", false, "recall the record, with its bundle, from an owner in the same --pool")
 	flags.StringVar(&t.value, "create", "", "create the record with this `value`, and exit with 4 if it exists")
 	flags.StringVar(&t.bundle, "bundle", "", "a label; records of a home that share it move as one")
-	t.expiry = expiryFlags(command)
+	t.expiry, t.aliases = expiryFlags(command), aliasFlags(command, false)
 	command.MarkFlagsMutuallyExclusive("create", "wait")
 	command.MarkFlagsMutuallyExclusive("create", "if-exists")
 	command.MarkFlagsMutuallyExclusive("request", "create")
@@ -42,6 +43,12 @@ func (t *holdTerms) take(ctx, bounded context.Context, session *client.Session, 
 			return nil, usagef("an expiry is set with a value: add --create, or use put")
 		}
 		options = append(options, client.Expiring(*expiry))
+	}
+	if t.aliases.given() {
+		if !t.command.Flags().Changed("create") {
+			return nil, usagef("aliases and numbers come with a value: add --create, or use put")
+		}
+		options = append(options, client.Aliased(t.aliases.Aliases))
 	}
 	switch {
 	case t.command.Flags().Changed("create"):

@@ -36,7 +36,7 @@ func versionFlag(command *cobra.Command) func() []client.WriteOption {
 func putCommand() *cobra.Command {
 	command := &cobra.Command{Use: "put KEY {VALUE | --file PATH} --fence N", Short: "Save a value under a fence", Args: cobra.RangeArgs(1, 2)}
 	fence, conditions := fenceFlag(command), versionFlag(command)
-	expiry := expiryFlags(command)
+	expiry, aliases := expiryFlags(command), aliasFlags(command, true)
 	file := command.Flags().String("file", "", "read the value from this file, or with - from standard input")
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
 		var value []byte
@@ -57,6 +57,9 @@ func putCommand() *cobra.Command {
 		options := conditions()
 		if expiry() != nil {
 			options = append(options, client.Expires(*expiry()))
+		}
+		if aliases.given() {
+			return c.putWithAliases(ctx, args[0], value, *fence, append(options, client.Aliasing(aliases.Aliases)))
 		}
 		version, err := c.Put(ctx, args[0], value, *fence, options...)
 		if err != nil {

@@ -11,7 +11,9 @@ import (
 	"example.com/kestrel/client"
 )
 
-func init() { commands = append(commands, getCommand, listCommand, watchCommand, locateCommand) }
+func init() {
+	commands = append(commands, getCommand, resolveCommand, listCommand, watchCommand, locateCommand)
+}
 
 // jsonValue is a record's value in JSON: text if it is UTF-8, and otherwise base64.
 type jsonValue struct {
@@ -37,6 +39,8 @@ type jsonRecord struct {
 	Pool    string       `json:"pool,omitempty"`
 	Queue   []string     `json:"queue,omitempty"`
 	Expiry  jsonExpiry   `json:"expiry,omitzero"`
+	Aliases []string     `json:"aliases,omitempty"`
+	IsAlias bool         `json:"is_alias,omitempty"`
 	// Expired is set only in a change.
 	Expired client.Idle `json:"expired,omitempty"`
 }
@@ -59,11 +63,15 @@ func (q quoted) String() string {
 // describe gives a record as JSON and as a line of text.
 func describe(r client.Record, withValue bool) (jsonRecord, quoted) {
 	object := jsonRecord{Key: r.Key, Version: r.Version, Owner: r.Owner, Address: r.OwnerAddress, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Queue: r.Queue}
+	object.Aliases, object.IsAlias = r.Aliases, r.IsAlias
 	line := fmt.Sprintf("%s version=%d fence=%d", r.Key, r.Version, r.Fence)
-	for _, field := range [][2]string{{"owner", r.Owner}, {"address", r.OwnerAddress}, {"pool", r.Pool}, {"bundle", r.Bundle}, {"queue", strings.Join(r.Queue, ",")}} {
+	for _, field := range [][2]string{{"owner", r.Owner}, {"address", r.OwnerAddress}, {"pool", r.Pool}, {"bundle", r.Bundle}, {"queue", strings.Join(r.Queue, ",")}, {"aliases", strings.Join(r.Aliases, ",")}} {
 		if field[1] != "" {
 			line += " " + field[0] + "=" + field[1]
 		}
+	}
+	if r.IsAlias {
+		line += " is-alias"
 	}
 	expiry, expires := describeExpiry(r.Expiry)
 	object.Expiry, line = expiry, line+expires
@@ -74,10 +82,18 @@ func describe(r client.Record, withValue bool) (jsonRecord, quoted) {
 }
 
 func getCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get KEY", Short: "Read a record linearizably", Args: cobra.ExactArgs(1)}
+	return readCommand("get KEY", "Read a record linearizably", (*client.Client).Get)
+}
+
+func resolveCommand() *cobra.Command {
+	return readCommand("resolve ALIAS", "Read the record that has an alias or a number", (*client.Client).Resolve)
+}
+
+func readCommand(use, short string, read func(*client.Client, context.Context, string) (client.Record, error)) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
 	raw := command.Flags().Bool("raw", false, "print only the value's bytes")
 	clientCommand(command, func(ctx context.Context, c *connection, args []string) error {
-		record, err := c.Get(ctx, args[0])
+		record, err := read(c.Client, ctx, args[0])
 		if err != nil {
 			return err
 		}

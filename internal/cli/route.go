@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -45,9 +46,13 @@ func routeCommand() *cobra.Command {
 
 // routeLines goes on past keys that it cannot answer, and returns the first such error.
 func (c *connection) routeLines(ctx context.Context, router *client.Router) (first error) {
-	lines := bufio.NewScanner(c.command.InOrStdin())
-	for lines.Scan() {
-		key := lines.Text()
+	for lines := bufio.NewReader(c.command.InOrStdin()); ; {
+		key, err := readLineStart(lines)
+		if errors.Is(err, io.EOF) {
+			return first
+		} else if err != nil {
+			return errors.Join(first, err)
+		}
 		route, err := router.Owner(ctx, key)
 		object := map[string]any{"key": key, "owner": route.Owner, "owner_address": route.Address, "fence": route.Fence, "behind": route.Behind}
 		line := fmt.Sprintf("%s owner=%s address=%s fence=%d behind=%t", key, route.Owner, route.Address, route.Fence, route.Behind)
@@ -61,8 +66,14 @@ func (c *connection) routeLines(ctx context.Context, router *client.Router) (fir
 			return err
 		}
 	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return usagef("a line of the input is too long for a key")
+}
+
+// readLineStart reads a line of any length, and returns as much as the reader's buffer holds, which is more than any key.
+func readLineStart(lines *bufio.Reader) (string, error) {
+	read, more, err := lines.ReadLine()
+	start := string(read)
+	for rest := err; more && rest == nil; {
+		_, more, rest = lines.ReadLine()
 	}
-	return errors.Join(first, lines.Err())
+	return start, err
 }

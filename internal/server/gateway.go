@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/net/aliases"
 	"example.com/kestrel/internal/node/gateway"
 )
 
@@ -23,6 +26,10 @@ func (n *Node) startGateway() error {
 	kestrelv1.RegisterOwnershipServer(n.audited, server)
 	n.Ownership, n.Admin.Invite = server, server.Invite
 	n.Go("gateway", server.Run)
+	n.Go("aliases", func(ctx context.Context) error {
+		(&aliases.Registrar{Caller: n.Caller}).Sweep(ctx, n.cellsToSweep)
+		return nil
+	})
 	n.leave = func() {
 		// The cells change leaders while the sessions move, as they would after a kill.
 		n.Host.StandDown()
@@ -30,6 +37,19 @@ func (n *Node) startGateway() error {
 		within(leaveTimeout, server.AwaitMoves)
 	}
 	return nil
+}
+
+// cellsToSweep lists the cells that this node leads, unless they have more urgent work.
+func (n *Node) cellsToSweep() (cells []group.ID) {
+	if n.Format() < replica.Format080 {
+		return nil
+	}
+	for _, status := range n.Host.Replicas() {
+		if id := group.ID(status.Group); id.IsCell() && status.Leading && !status.FailingOver {
+			cells = append(cells, id)
+		}
+	}
+	return cells
 }
 
 func within(timeout time.Duration, do func(context.Context)) {

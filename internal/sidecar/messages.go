@@ -25,9 +25,10 @@ func nameOf(lease *client.Lease) leaseName { return leaseName{lease.Key(), lease
 
 type mutation struct {
 	leaseName
-	Value     []byte  `json:"value"`
-	IfVersion *uint64 `json:"if_version"`
-	Expiry    *expiry `json:"expiry"`
+	Value     []byte       `json:"value"`
+	IfVersion *uint64      `json:"if_version"`
+	Expiry    *expiry      `json:"expiry"`
+	Aliases   *aliasChange `json:"aliases"`
 }
 
 func (m *mutation) options() (options []client.WriteOption) {
@@ -36,6 +37,9 @@ func (m *mutation) options() (options []client.WriteOption) {
 	}
 	if m.Expiry != nil {
 		options = append(options, client.Expires(*m.Expiry.times()))
+	}
+	if m.Aliases != nil {
+		options = append(options, client.Aliasing(*m.Aliases.change()))
 	}
 	return options
 }
@@ -82,11 +86,12 @@ type request struct {
 		mutation
 		Delete bool `json:"delete"`
 	} `json:"mutations"`
-	Wait     bool              `json:"wait"`
-	IfExists bool              `json:"if_exists"`
-	Bundle   string            `json:"bundle"`
-	Records  map[string][]byte `json:"records"`
-	To       string            `json:"to"`
+	Wait         bool                    `json:"wait"`
+	IfExists     bool                    `json:"if_exists"`
+	Bundle       string                  `json:"bundle"`
+	Records      map[string][]byte       `json:"records"`
+	To           string                  `json:"to"`
+	AliasesByKey map[string]*aliasChange `json:"aliases_by_key"`
 
 	Prefix string  `json:"prefix"`
 	Owner  string  `json:"owner"`
@@ -134,6 +139,7 @@ type grant struct {
 	Doubt   bool   `json:"doubt"`
 	// Reserved is set if the record is a reservation.
 	Reserved *reserved `json:"reserved,omitempty"`
+	Aliases  []string  `json:"aliases,omitempty"`
 }
 
 type reserved struct {
@@ -143,7 +149,7 @@ type reserved struct {
 
 func grantOf(lease *client.Lease, doubt bool) grant {
 	value, version := lease.Value()
-	g := grant{nameOf(lease), notNull(value), version, lease.Bundle(), lease.Pushed(), doubt, nil}
+	g := grant{nameOf(lease), notNull(value), version, lease.Bundle(), lease.Pushed(), doubt, nil, lease.Aliases()}
 	if host, amounts := lease.Reserved(); amounts != nil {
 		g.Reserved = &reserved{host, amounts}
 	}
@@ -160,10 +166,12 @@ type record struct {
 	Pool    string   `json:"pool"`
 	Queue   []string `json:"queue"`
 	Expiry  expiry   `json:"expiry,omitzero"`
+	Aliases []string `json:"aliases,omitempty"`
+	IsAlias bool     `json:"is_alias,omitempty"`
 }
 
 func recordOf(r client.Record) record {
-	return record{leaseName{r.Key, r.Fence}, notNull(r.Value), r.Version, r.Owner, r.OwnerAddress, r.Bundle, r.Pool, notNull(r.Queue), expiryOf(r.Expiry)}
+	return record{leaseName{r.Key, r.Fence}, notNull(r.Value), r.Version, r.Owner, r.OwnerAddress, r.Bundle, r.Pool, notNull(r.Queue), expiryOf(r.Expiry), r.Aliases, r.IsAlias}
 }
 
 func notNull[T any](items []T) []T {
@@ -199,6 +207,8 @@ var errorNames = []struct {
 	{client.ErrExists, "exists"},
 	{client.ErrDenied, "denied"},
 	{client.ErrOverQuota, "over_quota"},
+	{client.ErrAliasTaken, "alias_taken"},
+	{client.ErrNoNumber, "no_number"},
 	{client.ErrCompacted, "compacted"},
 	{client.ErrFenced, "fenced"},
 	{client.ErrHeld, "held"},

@@ -12,6 +12,7 @@ import (
 // clientCalls need no session.
 var clientCalls = map[string]func(*connection, context.Context, *request) (any, error){
 	"get":           (*connection).get,
+	"resolve":       (*connection).resolve,
 	"locate":        (*connection).locate,
 	"peers":         (*connection).peers,
 	"router":        (*connection).router,

@@ -79,6 +79,11 @@ func (s *session) put(r *request) error {
 	id := r.ID
 	// The library may call this from any of its methods, so it must not take the beliefs' lock.
 	done := func(version uint64, err error) { s.beliefs.out.send(answerOf(id, version, err)) }
+	if r.Aliases != nil {
+		done = func(version uint64, err error) {
+			s.beliefs.out.send(answerOf(id, aliasedVersion(b.lease, version), err))
+		}
+	}
 	b.lease.PutAsync(r.Value, done, r.options()...)
 	return nil
 }
@@ -87,6 +92,14 @@ func (r *request) acquireOptions() []client.AcquireOption {
 	options := []client.AcquireOption{client.InBundle(r.Bundle)}
 	if r.Expiry != nil {
 		options = append(options, client.Expiring(*r.Expiry.times()))
+	}
+	if r.Aliases != nil {
+		options = append(options, client.Aliased(*r.Aliases.change()))
+	}
+	for key, change := range r.AliasesByKey {
+		if change != nil {
+			options = append(options, client.AliasedAt(key, *change.change()))
+		}
 	}
 	return options
 }
@@ -148,7 +161,7 @@ func (s *session) beginWrite(ctx context.Context, r *request) (await func() (any
 		if m.Delete {
 			deleted = append(deleted, b)
 		}
-		batch = append(batch, client.Mutation{Lease: b.lease, Value: m.Value, Delete: m.Delete, IfVersion: m.IfVersion, Expiry: m.Expiry.times()})
+		batch = append(batch, client.Mutation{Lease: b.lease, Value: m.Value, Delete: m.Delete, IfVersion: m.IfVersion, Expiry: m.Expiry.times(), Aliases: m.Aliases.change()})
 	}
 	var settlings []func()
 	for _, b := range deleted {
@@ -160,7 +173,7 @@ func (s *session) beginWrite(ctx context.Context, r *request) (await func() (any
 		for _, settle := range slices.Backward(settlings) {
 			settle()
 		}
-		return versions, err
+		return writeResult(batch, versions), err
 	}
 }
 

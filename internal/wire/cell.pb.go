@@ -43,10 +43,12 @@ const (
 	// An earlier attempt may have applied. The lease is lost if the detail is "fenced".
 	Code_UNKNOWN Code = 9
 	// A watch starts before the oldest event that this replica has.
-	Code_COMPACTED  Code = 10
-	Code_CANCELLED  Code = 11
-	Code_EXISTS     Code = 15
-	Code_OVER_QUOTA Code = 140
+	Code_COMPACTED   Code = 10
+	Code_CANCELLED   Code = 11
+	Code_EXISTS      Code = 15
+	Code_OVER_QUOTA  Code = 140
+	Code_ALIAS_TAKEN Code = 410
+	Code_NO_NUMBER   Code = 411
 	// The home is not served here. Result.home is set if it is frozen or has moved away.
 	Code_WRONG_CELL Code = 12
 	Code_TOO_OLD    Code = 13
@@ -54,6 +56,8 @@ const (
 	Code_EARLY Code = 14
 	// The write that it depends on was refused. No attempt that depends on it will apply.
 	Code_AFTER_REFUSAL Code = 16
+	// The claims of its aliases may have been voided. Result.count is the ticket that new ones must exceed.
+	Code_STALE_TICKET Code = 412
 )
 
 // Enum value maps for Code.
@@ -73,10 +77,13 @@ var (
 		11:  "CANCELLED",
 		15:  "EXISTS",
 		140: "OVER_QUOTA",
+		410: "ALIAS_TAKEN",
+		411: "NO_NUMBER",
 		12:  "WRONG_CELL",
 		13:  "TOO_OLD",
 		14:  "EARLY",
 		16:  "AFTER_REFUSAL",
+		412: "STALE_TICKET",
 	}
 	Code_value = map[string]int32{
 		"OK":               0,
@@ -93,10 +100,13 @@ var (
 		"CANCELLED":        11,
 		"EXISTS":           15,
 		"OVER_QUOTA":       140,
+		"ALIAS_TAKEN":      410,
+		"NO_NUMBER":        411,
 		"WRONG_CELL":       12,
 		"TOO_OLD":          13,
 		"EARLY":            14,
 		"AFTER_REFUSAL":    16,
+		"STALE_TICKET":     412,
 	}
 )
 
@@ -551,6 +561,7 @@ type Operation struct {
 	//	*Operation_RetirePool
 	//	*Operation_Follow
 	//	*Operation_Revert
+	//	*Operation_AliasSteps
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
@@ -804,6 +815,15 @@ func (x *Operation) GetRevert() *Revert {
 	return nil
 }
 
+func (x *Operation) GetAliasSteps() *AliasSteps {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_AliasSteps); ok {
+			return x.AliasSteps
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
@@ -899,6 +919,10 @@ type Operation_Revert struct {
 	Revert *Revert `protobuf:"bytes,400,opt,name=revert,proto3,oneof"`
 }
 
+type Operation_AliasSteps struct {
+	AliasSteps *AliasSteps `protobuf:"bytes,410,opt,name=alias_steps,json=aliasSteps,proto3,oneof"`
+}
+
 func (*Operation_Write) isOperation_Kind() {}
 
 func (*Operation_Acquire) isOperation_Kind() {}
@@ -936,6 +960,8 @@ func (*Operation_RetirePool) isOperation_Kind() {}
 func (*Operation_Follow) isOperation_Kind() {}
 
 func (*Operation_Revert) isOperation_Kind() {}
+
+func (*Operation_AliasSteps) isOperation_Kind() {}
 
 // Write changes records of one home, each at most once, all or none.
 type Write struct {
@@ -999,7 +1025,8 @@ type Mutation struct {
 	// That refusal is AFTER_REFUSAL, and so leaves the sequence to an attempt that does not depend.
 	Negotiable bool `protobuf:"varint,9,opt,name=negotiable,proto3" json:"negotiable,omitempty"`
 	// If set, replaces the record's.
-	Expiry        *Expiry `protobuf:"bytes,400,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry        *Expiry      `protobuf:"bytes,400,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Aliases       *AliasChange `protobuf:"bytes,410,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1127,13 @@ func (x *Mutation) GetNegotiable() bool {
 func (x *Mutation) GetExpiry() *Expiry {
 	if x != nil {
 		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Mutation) GetAliases() *AliasChange {
+	if x != nil {
+		return x.Aliases
 	}
 	return nil
 }
@@ -2455,7 +2489,10 @@ type Result struct {
 	// For a revert.
 	Reverted []*Reverted `protobuf:"bytes,400,rep,name=reverted,proto3" json:"reverted,omitempty"`
 	// As RevertResponse.wait in the API. Receipts leave it out.
-	RevertWaits   bool `protobuf:"varint,401,opt,name=revert_waits,json=revertWaits,proto3" json:"revert_waits,omitempty"`
+	RevertWaits bool       `protobuf:"varint,401,opt,name=revert_waits,json=revertWaits,proto3" json:"revert_waits,omitempty"`
+	Pointed     []*Pointed `protobuf:"bytes,410,rep,name=pointed,proto3" json:"pointed,omitempty"`
+	// For a write or creation that changes aliases: what each record lists now. Receipts leave it out.
+	AliasLists    []*AliasList `protobuf:"bytes,411,rep,name=alias_lists,json=aliasLists,proto3" json:"alias_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2700,6 +2737,20 @@ func (x *Result) GetRevertWaits() bool {
 	return false
 }
 
+func (x *Result) GetPointed() []*Pointed {
+	if x != nil {
+		return x.Pointed
+	}
+	return nil
+}
+
+func (x *Result) GetAliasLists() []*AliasList {
+	if x != nil {
+		return x.AliasLists
+	}
+	return nil
+}
+
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2729,7 +2780,8 @@ type Grant struct {
 	// Only a renewal after its delivery counts as that. See Provisional.handed_by.
 	AwaitsRenewal bool `protobuf:"varint,15,opt,name=awaits_renewal,json=awaitsRenewal,proto3" json:"awaits_renewal,omitempty"`
 	// The lease came by a rebalance, and so is no sign of a failover.
-	Balanced      bool `protobuf:"varint,80,opt,name=balanced,proto3" json:"balanced,omitempty"`
+	Balanced      bool     `protobuf:"varint,80,opt,name=balanced,proto3" json:"balanced,omitempty"`
+	Aliases       []string `protobuf:"bytes,410,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2876,6 +2928,13 @@ func (x *Grant) GetBalanced() bool {
 	return false
 }
 
+func (x *Grant) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 // Query is the body of a request that reads a cell. The reply's body is an Answer.
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2891,6 +2950,7 @@ type Query struct {
 	//	*Query_Pool
 	//	*Query_Feed
 	//	*Query_Wanting
+	//	*Query_Aliases
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// The most that the records or events in the answer to a get, list or watch may take. Zero is a
 	// whole page.
@@ -3026,6 +3086,15 @@ func (x *Query) GetWanting() uint64 {
 	return 0
 }
 
+func (x *Query) GetAliases() *AliasQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Aliases); ok {
+			return x.Aliases
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
@@ -3083,6 +3152,10 @@ type Query_Wanting struct {
 	Wanting uint64 `protobuf:"varint,190,opt,name=wanting,proto3,oneof"`
 }
 
+type Query_Aliases struct {
+	Aliases *AliasQuery `protobuf:"bytes,410,opt,name=aliases,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -3102,6 +3175,8 @@ func (*Query_Pool) isQuery_Kind() {}
 func (*Query_Feed) isQuery_Kind() {}
 
 func (*Query_Wanting) isQuery_Kind() {}
+
+func (*Query_Aliases) isQuery_Kind() {}
 
 type ListQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3991,7 +4066,8 @@ type Answer struct {
 	// How many records need an heir or soon will, if the cell has lacked room for them. Otherwise zero.
 	Wanting uint64 `protobuf:"varint,190,opt,name=wanting,proto3" json:"wanting,omitempty"`
 	// In a page of a session's stream: more records wait for heirs to take these up. The node says when it has delivered them.
-	HoldsBack     bool `protobuf:"varint,195,opt,name=holds_back,json=holdsBack,proto3" json:"holds_back,omitempty"`
+	HoldsBack     bool         `protobuf:"varint,195,opt,name=holds_back,json=holdsBack,proto3" json:"holds_back,omitempty"`
+	Aliases       *AliasAnswer `protobuf:"bytes,410,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4236,6 +4312,13 @@ func (x *Answer) GetHoldsBack() bool {
 	return false
 }
 
+func (x *Answer) GetAliases() *AliasAnswer {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4252,6 +4335,8 @@ type Record struct {
 	// Only for a feed.
 	Heritage      *Heritage `protobuf:"bytes,140,opt,name=heritage,proto3" json:"heritage,omitempty"`
 	Expiry        *Expiry   `protobuf:"bytes,400,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Aliases       []string  `protobuf:"bytes,410,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	IsAlias       bool      `protobuf:"varint,411,opt,name=is_alias,json=isAlias,proto3" json:"is_alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4361,6 +4446,20 @@ func (x *Record) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *Record) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Record) GetIsAlias() bool {
+	if x != nil {
+		return x.IsAlias
+	}
+	return false
 }
 
 // Heritage is what a backup keeps of a record, beyond what its readers see.
@@ -4833,7 +4932,9 @@ type HomeState struct {
 	// Where it has been since then, oldest first.
 	Stays []*Stay `protobuf:"bytes,141,rep,name=stays,proto3" json:"stays,omitempty"`
 	// Unless it is zero, the records that have not been installed are only values that were staged under this number.
-	Stage         uint64 `protobuf:"fixed64,520,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage uint64 `protobuf:"fixed64,520,opt,name=stage,proto3" json:"stage,omitempty"`
+	// No write adds an alias under this ticket or a lower one.
+	VoidedTicket  uint64 `protobuf:"varint,410,opt,name=voided_ticket,json=voidedTicket,proto3" json:"voided_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4980,6 +5081,13 @@ func (x *HomeState) GetStage() uint64 {
 	return 0
 }
 
+func (x *HomeState) GetVoidedTicket() uint64 {
+	if x != nil {
+		return x.VoidedTicket
+	}
+	return 0
+}
+
 // ExportPage is part of a home. The pages are consistent with each other if the home is frozen.
 type ExportPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -5006,7 +5114,9 @@ type ExportPage struct {
 	// On the last page: as in HomeState. A home that is followed has at least one.
 	Stays []*Stay `protobuf:"bytes,140,rep,name=stays,proto3" json:"stays,omitempty"`
 	// The stage that has the values of the staged records, or for STAGE is to have these.
-	Stage         uint64 `protobuf:"fixed64,520,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage uint64 `protobuf:"fixed64,520,opt,name=stage,proto3" json:"stage,omitempty"`
+	// As in HomeState.
+	VoidedTicket  uint64 `protobuf:"varint,410,opt,name=voided_ticket,json=voidedTicket,proto3" json:"voided_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5135,6 +5245,13 @@ func (x *ExportPage) GetStays() []*Stay {
 func (x *ExportPage) GetStage() uint64 {
 	if x != nil {
 		return x.Stage
+	}
+	return 0
+}
+
+func (x *ExportPage) GetVoidedTicket() uint64 {
+	if x != nil {
+		return x.VoidedTicket
 	}
 	return 0
 }
@@ -5802,7 +5919,10 @@ type SavedRecord struct {
 	Loan        *Loan        `protobuf:"bytes,400,opt,name=loan,proto3" json:"loan,omitempty"`
 	Expiry      *Expiry      `protobuf:"bytes,401,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// Only in exports: the value is left out, since the new cell has it.
-	Staged        bool `protobuf:"varint,520,opt,name=staged,proto3" json:"staged,omitempty"`
+	Staged  bool     `protobuf:"varint,520,opt,name=staged,proto3" json:"staged,omitempty"`
+	Aliases []string `protobuf:"bytes,410,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// The record is a pointer. Its value is the target, and its sequence the ticket.
+	IsAlias       bool `protobuf:"varint,411,opt,name=is_alias,json=isAlias,proto3" json:"is_alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6127,6 +6247,20 @@ func (x *SavedRecord) GetExpiry() *Expiry {
 func (x *SavedRecord) GetStaged() bool {
 	if x != nil {
 		return x.Staged
+	}
+	return false
+}
+
+func (x *SavedRecord) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *SavedRecord) GetIsAlias() bool {
+	if x != nil {
+		return x.IsAlias
 	}
 	return false
 }
@@ -7677,7 +7811,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/balance.proto\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\x1a\x11wire/expiry.proto\x1a\x11wire/revert.proto\"\xac\x04\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x10wire/alias.proto\x1a\x12wire/balance.proto\x1a\x11wire/permit.proto\x1a\x12wire/history.proto\x1a\x10wire/group.proto\x1a\x14wire/inventory.proto\x1a\x10wire/quota.proto\x1a\x11wire/expiry.proto\x1a\x11wire/revert.proto\"\xac\x04\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -7695,7 +7829,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tend_loans\x18\x90\x03 \x01(\x04R\bendLoans\x12-\n" +
 	"\x04idle\x18\x91\x03 \x03(\v2\x18.kestrel.wire.IdleRecordR\x04idle\x12\x15\n" +
 	"\x05realm\x18\x9c\x04 \x01(\tR\x05realmJ\x04\b\t\x10\n" +
-	"\"\xfa\b\n" +
+	"\"\xb8\t\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -7724,12 +7858,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vretire_pool\x18x \x01(\v2\x18.kestrel.wire.RetirePoolH\x00R\n" +
 	"retirePool\x12\x19\n" +
 	"\x06follow\x18\x8c\x01 \x01(\tH\x00R\x06follow\x12/\n" +
-	"\x06revert\x18\x90\x03 \x01(\v2\x14.kestrel.wire.RevertH\x00R\x06revert\x12\x18\n" +
+	"\x06revert\x18\x90\x03 \x01(\v2\x14.kestrel.wire.RevertH\x00R\x06revert\x12<\n" +
+	"\valias_steps\x18\x9a\x03 \x01(\v2\x18.kestrel.wire.AliasStepsH\x00R\n" +
+	"aliasSteps\x12\x18\n" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
 	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
 	"\x05Write\x124\n" +
-	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xc0\x02\n" +
+	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xf6\x02\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -7742,7 +7878,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"negotiable\x18\t \x01(\bR\n" +
 	"negotiable\x12-\n" +
-	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiryB\x13\n" +
+	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\x124\n" +
+	"\aaliases\x18\x9a\x03 \x01(\v2\x19.kestrel.wire.AliasChangeR\aaliasesB\x13\n" +
 	"\x11_expected_version\"\xcb\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
@@ -7885,7 +8022,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05STAGE\x10\b\x12\v\n" +
 	"\aUNSTAGE\x10\tJ\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xcc\a\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xb9\b\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -7922,7 +8059,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vown_address\x18\x97\x01 \x01(\tR\n" +
 	"ownAddress\x123\n" +
 	"\breverted\x18\x90\x03 \x03(\v2\x16.kestrel.wire.RevertedR\breverted\x12\"\n" +
-	"\frevert_waits\x18\x91\x03 \x01(\bR\vrevertWaits\"\xf7\x03\n" +
+	"\frevert_waits\x18\x91\x03 \x01(\bR\vrevertWaits\x120\n" +
+	"\apointed\x18\x9a\x03 \x03(\v2\x15.kestrel.wire.PointedR\apointed\x129\n" +
+	"\valias_lists\x18\x9b\x03 \x03(\v2\x17.kestrel.wire.AliasListR\n" +
+	"aliasLists\"\x92\x04\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -7940,12 +8080,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tinherited\x18\r \x01(\rR\tinherited\x12\x18\n" +
 	"\aunheard\x18\x0e \x01(\bR\aunheard\x12%\n" +
 	"\x0eawaits_renewal\x18\x0f \x01(\bR\rawaitsRenewal\x12\x1a\n" +
-	"\bbalanced\x18P \x01(\bR\bbalanced\",\n" +
+	"\bbalanced\x18P \x01(\bR\bbalanced\x12\x19\n" +
+	"\aaliases\x18\x9a\x03 \x03(\tR\aaliases\",\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
-	"\x06MOVING\x10\x02\"\xeb\x03\n" +
+	"\x06MOVING\x10\x02\"\xa2\x04\n" +
 	"\x05Query\x12\x12\n" +
 	"\x03get\x18\x01 \x01(\tH\x00R\x03get\x12-\n" +
 	"\x04list\x18\x02 \x01(\v2\x17.kestrel.wire.ListQueryH\x00R\x04list\x123\n" +
@@ -7956,7 +8097,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05hosts\x18F \x01(\v2\x18.kestrel.wire.HostsQueryH\x00R\x05hosts\x12-\n" +
 	"\x04pool\x18P \x01(\v2\x17.kestrel.wire.PoolQueryH\x00R\x04pool\x12.\n" +
 	"\x04feed\x18\x8c\x01 \x01(\v2\x17.kestrel.wire.FeedQueryH\x00R\x04feed\x12\x1b\n" +
-	"\awanting\x18\xbe\x01 \x01(\x04H\x00R\awanting\x12\x1b\n" +
+	"\awanting\x18\xbe\x01 \x01(\x04H\x00R\awanting\x125\n" +
+	"\aaliases\x18\x9a\x03 \x01(\v2\x18.kestrel.wire.AliasQueryH\x00R\aaliases\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
 	"\x04kind\"\x81\x02\n" +
 	"\tListQuery\x12\x16\n" +
@@ -8040,7 +8182,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
 	"\x06staged\x18\x88\x04 \x03(\x06R\x06staged\x12\x1e\n" +
 	"\n" +
-	"page_bytes\x18\x89\x04 \x01(\rR\tpageBytes\"\x9b\b\n" +
+	"page_bytes\x18\x89\x04 \x01(\rR\tpageBytes\"\xd1\b\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -8077,7 +8219,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bunserved\x18\xab\x01 \x03(\rR\bunserved\x12\x19\n" +
 	"\awanting\x18\xbe\x01 \x01(\x04R\awanting\x12\x1e\n" +
 	"\n" +
-	"holds_back\x18\xc3\x01 \x01(\bR\tholdsBack\"\xc1\x02\n" +
+	"holds_back\x18\xc3\x01 \x01(\bR\tholdsBack\x124\n" +
+	"\aaliases\x18\x9a\x03 \x01(\v2\x19.kestrel.wire.AliasAnswerR\aaliases\"\xf8\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -8089,7 +8232,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05queue\x18\b \x03(\tR\x05queue\x12#\n" +
 	"\rowner_address\x18P \x01(\tR\fownerAddress\x123\n" +
 	"\bheritage\x18\x8c\x01 \x01(\v2\x16.kestrel.wire.HeritageR\bheritage\x12-\n" +
-	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\"4\n" +
+	"\x06expiry\x18\x90\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\x12\x19\n" +
+	"\aaliases\x18\x9a\x03 \x03(\tR\aaliases\x12\x1a\n" +
+	"\bis_alias\x18\x9b\x03 \x01(\bR\aisAlias\"4\n" +
 	"\bHeritage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
 	"\x03lot\x18\x02 \x01(\x06R\x03lot\"\xe1\x02\n" +
@@ -8179,7 +8324,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\x04R\x04room\x12\x14\n" +
-	"\x05heirs\x18\x04 \x01(\rR\x05heirs\"\x9c\x04\n" +
+	"\x05heirs\x18\x04 \x01(\rR\x05heirs\"\xc2\x04\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -8197,7 +8342,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03bar\x18\x1e \x01(\x04R\x03bar\x12\x1b\n" +
 	"\bfollowed\x18\x8c\x01 \x01(\bR\bfollowed\x12)\n" +
 	"\x05stays\x18\x8d\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\x12\x15\n" +
-	"\x05stage\x18\x88\x04 \x01(\x06R\x05stage\"H\n" +
+	"\x05stage\x18\x88\x04 \x01(\x06R\x05stage\x12$\n" +
+	"\rvoided_ticket\x18\x9a\x03 \x01(\x04R\fvoidedTicket\"H\n" +
 	"\x05Phase\x12\v\n" +
 	"\aSERVING\x10\x00\x12\n" +
 	"\n" +
@@ -8205,7 +8351,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\xf7\x03\n" +
+	"\aREFUSED\x10\x04\"\x9d\x04\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
@@ -8221,7 +8367,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06silent\x18\x16 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x06silent\x12,\n" +
 	"\x05hosts\x18F \x01(\v2\x16.kestrel.wire.HostListR\x05hosts\x12)\n" +
 	"\x05stays\x18\x8c\x01 \x03(\v2\x12.kestrel.wire.StayR\x05stays\x12\x15\n" +
-	"\x05stage\x18\x88\x04 \x01(\x06R\x05stage\"\xd0\x01\n" +
+	"\x05stage\x18\x88\x04 \x01(\x06R\x05stage\x12$\n" +
+	"\rvoided_ticket\x18\x9a\x03 \x01(\x04R\fvoidedTicket\"\xd0\x01\n" +
 	"\fMovedSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -8292,8 +8439,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
 	"\x04heir\x18\t \x01(\bR\x04heir\x12!\n" +
 	"\fshares_lease\x18\n" +
-	" \x01(\bR\vsharesLease\"\xd9\n" +
-	"\n" +
+	" \x01(\bR\vsharesLease\"\x90\v\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -8345,7 +8491,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vrelabelling\x18\x8c\x01 \x01(\v2\x19.kestrel.wire.RelabellingR\vrelabelling\x12'\n" +
 	"\x04loan\x18\x90\x03 \x01(\v2\x12.kestrel.wire.LoanR\x04loan\x12-\n" +
 	"\x06expiry\x18\x91\x03 \x01(\v2\x14.kestrel.wire.ExpiryR\x06expiry\x12\x17\n" +
-	"\x06staged\x18\x88\x04 \x01(\bR\x06stagedB\x0e\n" +
+	"\x06staged\x18\x88\x04 \x01(\bR\x06staged\x12\x19\n" +
+	"\aaliases\x18\x9a\x03 \x03(\tR\aaliases\x12\x1a\n" +
+	"\bis_alias\x18\x9b\x03 \x01(\bR\aisAliasB\x0e\n" +
 	"\f_value_bytesB\x0e\n" +
 	"\f_former_pool\"q\n" +
 	"\aPending\x121\n" +
@@ -8452,7 +8600,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xfe\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xb3\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -8472,12 +8620,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x06EXISTS\x10\x0f\x12\x0f\n" +
 	"\n" +
-	"OVER_QUOTA\x10\x8c\x01\x12\x0e\n" +
+	"OVER_QUOTA\x10\x8c\x01\x12\x10\n" +
+	"\vALIAS_TAKEN\x10\x9a\x03\x12\x0e\n" +
+	"\tNO_NUMBER\x10\x9b\x03\x12\x0e\n" +
 	"\n" +
 	"WRONG_CELL\x10\f\x12\v\n" +
 	"\aTOO_OLD\x10\r\x12\t\n" +
 	"\x05EARLY\x10\x0e\x12\x11\n" +
-	"\rAFTER_REFUSAL\x10\x10B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\rAFTER_REFUSAL\x10\x10\x12\x11\n" +
+	"\fSTALE_TICKET\x10\x9c\x03B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_cell_proto_rawDescOnce sync.Once
@@ -8569,17 +8720,23 @@ var file_wire_cell_proto_goTypes = []any{
 	(*hostwire.AmendHosts)(nil), // 72: kestrel.wire.AmendHosts
 	(*Rebalance)(nil),           // 73: kestrel.wire.Rebalance
 	(*Revert)(nil),              // 74: kestrel.wire.Revert
-	(*Expiry)(nil),              // 75: kestrel.wire.Expiry
-	(*Touched)(nil),             // 76: kestrel.wire.Touched
-	(*Reverted)(nil),            // 77: kestrel.wire.Reverted
-	(*hostwire.HostsQuery)(nil), // 78: kestrel.wire.HostsQuery
-	(*PoolQuery)(nil),           // 79: kestrel.wire.PoolQuery
-	(*hostwire.HostList)(nil),   // 80: kestrel.wire.HostList
-	(*PoolAnswer)(nil),          // 81: kestrel.wire.PoolAnswer
-	(Idle)(0),                   // 82: kestrel.wire.Idle
-	(*Episode)(nil),             // 83: kestrel.wire.Episode
-	(*QuotaUse)(nil),            // 84: kestrel.wire.QuotaUse
-	(*Loan)(nil),                // 85: kestrel.wire.Loan
+	(*AliasSteps)(nil),          // 75: kestrel.wire.AliasSteps
+	(*Expiry)(nil),              // 76: kestrel.wire.Expiry
+	(*AliasChange)(nil),         // 77: kestrel.wire.AliasChange
+	(*Touched)(nil),             // 78: kestrel.wire.Touched
+	(*Reverted)(nil),            // 79: kestrel.wire.Reverted
+	(*Pointed)(nil),             // 80: kestrel.wire.Pointed
+	(*AliasList)(nil),           // 81: kestrel.wire.AliasList
+	(*hostwire.HostsQuery)(nil), // 82: kestrel.wire.HostsQuery
+	(*PoolQuery)(nil),           // 83: kestrel.wire.PoolQuery
+	(*AliasQuery)(nil),          // 84: kestrel.wire.AliasQuery
+	(*hostwire.HostList)(nil),   // 85: kestrel.wire.HostList
+	(*PoolAnswer)(nil),          // 86: kestrel.wire.PoolAnswer
+	(*AliasAnswer)(nil),         // 87: kestrel.wire.AliasAnswer
+	(Idle)(0),                   // 88: kestrel.wire.Idle
+	(*Episode)(nil),             // 89: kestrel.wire.Episode
+	(*QuotaUse)(nil),            // 90: kestrel.wire.QuotaUse
+	(*Loan)(nil),                // 91: kestrel.wire.Loan
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,   // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -8608,100 +8765,106 @@ var file_wire_cell_proto_depIdxs = []int32{
 	73,  // 23: kestrel.wire.Operation.rebalance:type_name -> kestrel.wire.Rebalance
 	18,  // 24: kestrel.wire.Operation.retire_pool:type_name -> kestrel.wire.RetirePool
 	74,  // 25: kestrel.wire.Operation.revert:type_name -> kestrel.wire.Revert
-	8,   // 26: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	75,  // 27: kestrel.wire.Mutation.expiry:type_name -> kestrel.wire.Expiry
-	9,   // 28: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,   // 29: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	58,  // 30: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
-	9,   // 31: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	17,  // 32: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
-	1,   // 33: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	44,  // 34: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	24,  // 35: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,   // 36: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	25,  // 37: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	43,  // 38: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	43,  // 39: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	25,  // 40: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	76,  // 41: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
-	77,  // 42: kestrel.wire.Result.reverted:type_name -> kestrel.wire.Reverted
-	2,   // 43: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	27,  // 44: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	28,  // 45: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	29,  // 46: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	35,  // 47: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	36,  // 48: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	78,  // 49: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
-	79,  // 50: kestrel.wire.Query.pool:type_name -> kestrel.wire.PoolQuery
-	30,  // 51: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
-	29,  // 52: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
-	29,  // 53: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
-	37,  // 54: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
-	17,  // 55: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
-	0,   // 56: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	43,  // 57: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	38,  // 58: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	25,  // 59: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	40,  // 60: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	42,  // 61: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	44,  // 62: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	80,  // 63: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
-	81,  // 64: kestrel.wire.Answer.pool:type_name -> kestrel.wire.PoolAnswer
-	37,  // 65: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
-	39,  // 66: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
-	75,  // 67: kestrel.wire.Record.expiry:type_name -> kestrel.wire.Expiry
-	3,   // 68: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	38,  // 69: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	41,  // 70: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
-	82,  // 71: kestrel.wire.Event.expired:type_name -> kestrel.wire.Idle
-	17,  // 72: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	24,  // 73: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
-	43,  // 74: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	62,  // 75: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	61,  // 76: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	83,  // 77: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	60,  // 78: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	84,  // 79: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
-	4,   // 80: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	34,  // 81: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
-	51,  // 82: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	46,  // 83: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	45,  // 84: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	47,  // 85: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	80,  // 86: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
-	34,  // 87: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
-	9,   // 88: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	65,  // 89: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	66,  // 90: kestrel.wire.Deal.vicinities:type_name -> kestrel.wire.Deal.Vicinity
-	9,   // 91: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	50,  // 92: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	50,  // 93: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	54,  // 94: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	54,  // 95: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
-	52,  // 96: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
-	41,  // 97: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
-	85,  // 98: kestrel.wire.SavedRecord.loan:type_name -> kestrel.wire.Loan
-	75,  // 99: kestrel.wire.SavedRecord.expiry:type_name -> kestrel.wire.Expiry
-	53,  // 100: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
-	53,  // 101: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
-	9,   // 102: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	67,  // 103: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	68,  // 104: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17,  // 105: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17,  // 106: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	69,  // 107: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
-	50,  // 108: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
-	59,  // 109: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,   // 110: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	64,  // 111: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
-	63,  // 112: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	59,  // 113: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	25,  // 114: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	75,  // 26: kestrel.wire.Operation.alias_steps:type_name -> kestrel.wire.AliasSteps
+	8,   // 27: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	76,  // 28: kestrel.wire.Mutation.expiry:type_name -> kestrel.wire.Expiry
+	77,  // 29: kestrel.wire.Mutation.aliases:type_name -> kestrel.wire.AliasChange
+	9,   // 30: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,   // 31: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	58,  // 32: kestrel.wire.Acquire.capacities:type_name -> kestrel.wire.Acquire.CapacitiesEntry
+	9,   // 33: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17,  // 34: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,   // 35: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	44,  // 36: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	24,  // 37: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,   // 38: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	25,  // 39: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	43,  // 40: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	43,  // 41: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	25,  // 42: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	78,  // 43: kestrel.wire.Result.touched:type_name -> kestrel.wire.Touched
+	79,  // 44: kestrel.wire.Result.reverted:type_name -> kestrel.wire.Reverted
+	80,  // 45: kestrel.wire.Result.pointed:type_name -> kestrel.wire.Pointed
+	81,  // 46: kestrel.wire.Result.alias_lists:type_name -> kestrel.wire.AliasList
+	2,   // 47: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	27,  // 48: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	28,  // 49: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	29,  // 50: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	35,  // 51: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	36,  // 52: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	82,  // 53: kestrel.wire.Query.hosts:type_name -> kestrel.wire.HostsQuery
+	83,  // 54: kestrel.wire.Query.pool:type_name -> kestrel.wire.PoolQuery
+	30,  // 55: kestrel.wire.Query.feed:type_name -> kestrel.wire.FeedQuery
+	84,  // 56: kestrel.wire.Query.aliases:type_name -> kestrel.wire.AliasQuery
+	29,  // 57: kestrel.wire.FeedQuery.homes:type_name -> kestrel.wire.WatchQuery
+	29,  // 58: kestrel.wire.HistoryRequest.query:type_name -> kestrel.wire.WatchQuery
+	37,  // 59: kestrel.wire.HistoryReply.answer:type_name -> kestrel.wire.Answer
+	17,  // 60: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,   // 61: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	43,  // 62: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	38,  // 63: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	25,  // 64: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	40,  // 65: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	42,  // 66: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	44,  // 67: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	85,  // 68: kestrel.wire.Answer.hosts:type_name -> kestrel.wire.HostList
+	86,  // 69: kestrel.wire.Answer.pool:type_name -> kestrel.wire.PoolAnswer
+	37,  // 70: kestrel.wire.Answer.parts:type_name -> kestrel.wire.Answer
+	87,  // 71: kestrel.wire.Answer.aliases:type_name -> kestrel.wire.AliasAnswer
+	39,  // 72: kestrel.wire.Record.heritage:type_name -> kestrel.wire.Heritage
+	76,  // 73: kestrel.wire.Record.expiry:type_name -> kestrel.wire.Expiry
+	3,   // 74: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	38,  // 75: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	41,  // 76: kestrel.wire.Event.relabelling:type_name -> kestrel.wire.Relabelling
+	88,  // 77: kestrel.wire.Event.expired:type_name -> kestrel.wire.Idle
+	17,  // 78: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	24,  // 79: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	43,  // 80: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	62,  // 81: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	61,  // 82: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	89,  // 83: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	60,  // 84: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	90,  // 85: kestrel.wire.Stats.quotas:type_name -> kestrel.wire.QuotaUse
+	4,   // 86: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	34,  // 87: kestrel.wire.HomeState.stays:type_name -> kestrel.wire.Stay
+	51,  // 88: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	46,  // 89: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	45,  // 90: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	47,  // 91: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	85,  // 92: kestrel.wire.ExportPage.hosts:type_name -> kestrel.wire.HostList
+	34,  // 93: kestrel.wire.ExportPage.stays:type_name -> kestrel.wire.Stay
+	9,   // 94: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	65,  // 95: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	66,  // 96: kestrel.wire.Deal.vicinities:type_name -> kestrel.wire.Deal.Vicinity
+	9,   // 97: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	50,  // 98: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	50,  // 99: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	54,  // 100: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	54,  // 101: kestrel.wire.SavedRecord.unheard:type_name -> kestrel.wire.Before
+	52,  // 102: kestrel.wire.SavedRecord.pending:type_name -> kestrel.wire.Pending
+	41,  // 103: kestrel.wire.SavedRecord.relabelling:type_name -> kestrel.wire.Relabelling
+	91,  // 104: kestrel.wire.SavedRecord.loan:type_name -> kestrel.wire.Loan
+	76,  // 105: kestrel.wire.SavedRecord.expiry:type_name -> kestrel.wire.Expiry
+	53,  // 106: kestrel.wire.Pending.grants:type_name -> kestrel.wire.Provisional
+	53,  // 107: kestrel.wire.Pending.rejoins:type_name -> kestrel.wire.Provisional
+	9,   // 108: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	67,  // 109: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	68,  // 110: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17,  // 111: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17,  // 112: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	69,  // 113: kestrel.wire.SavedCell.quotas:type_name -> kestrel.wire.Quotas
+	50,  // 114: kestrel.wire.SavedCell.ended_owners:type_name -> kestrel.wire.Claim
+	59,  // 115: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,   // 116: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	64,  // 117: kestrel.wire.Stats.Pool.shares:type_name -> kestrel.wire.Stats.Pool.Share
+	63,  // 118: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	59,  // 119: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	25,  // 120: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -8709,6 +8872,7 @@ func file_wire_cell_proto_init() {
 	if File_wire_cell_proto != nil {
 		return
 	}
+	file_wire_alias_proto_init()
 	file_wire_balance_proto_init()
 	file_wire_permit_proto_init()
 	file_wire_history_proto_init()
@@ -8736,6 +8900,7 @@ func file_wire_cell_proto_init() {
 		(*Operation_RetirePool)(nil),
 		(*Operation_Follow)(nil),
 		(*Operation_Revert)(nil),
+		(*Operation_AliasSteps)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}
@@ -8751,6 +8916,7 @@ func file_wire_cell_proto_init() {
 		(*Query_Pool)(nil),
 		(*Query_Feed)(nil),
 		(*Query_Wanting)(nil),
+		(*Query_Aliases)(nil),
 	}
 	file_wire_cell_proto_msgTypes[24].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[26].OneofWrappers = []any{}

@@ -78,11 +78,12 @@ func (Revert_Action) EnumDescriptor() ([]byte, []int) {
 type Reverted_Outcome int32
 
 const (
-	Reverted_WAITING Reverted_Outcome = 0
-	Reverted_READY   Reverted_Outcome = 1
-	Reverted_DONE    Reverted_Outcome = 2
-	Reverted_CHANGED Reverted_Outcome = 3
-	Reverted_NO_ROOM Reverted_Outcome = 4
+	Reverted_WAITING     Reverted_Outcome = 0
+	Reverted_READY       Reverted_Outcome = 1
+	Reverted_DONE        Reverted_Outcome = 2
+	Reverted_CHANGED     Reverted_Outcome = 3
+	Reverted_NO_ROOM     Reverted_Outcome = 4
+	Reverted_ALIAS_TAKEN Reverted_Outcome = 5
 )
 
 // Enum value maps for Reverted_Outcome.
@@ -93,13 +94,15 @@ var (
 		2: "DONE",
 		3: "CHANGED",
 		4: "NO_ROOM",
+		5: "ALIAS_TAKEN",
 	}
 	Reverted_Outcome_value = map[string]int32{
-		"WAITING": 0,
-		"READY":   1,
-		"DONE":    2,
-		"CHANGED": 3,
-		"NO_ROOM": 4,
+		"WAITING":     0,
+		"READY":       1,
+		"DONE":        2,
+		"CHANGED":     3,
+		"NO_ROOM":     4,
+		"ALIAS_TAKEN": 5,
 	}
 )
 
@@ -257,6 +260,7 @@ type Reverted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       Reverted_Outcome       `protobuf:"varint,1,opt,name=outcome,proto3,enum=kestrel.wire.Reverted_Outcome" json:"outcome,omitempty"`
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	Alias         string                 `protobuf:"bytes,3,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +305,13 @@ func (x *Reverted) GetOutcome() Reverted_Outcome {
 func (x *Reverted) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Reverted) GetAlias() string {
+	if x != nil {
+		return x.Alias
 	}
 	return ""
 }
@@ -465,16 +476,19 @@ func (x *Reversal_Seen) GetDigest() uint64 {
 }
 
 type Reversal_Wanted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Expiry        *Expiry                `protobuf:"bytes,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	Bundle        string                 `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	Pool          string                 `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`
-	Origin        string                 `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
-	Lot           uint64                 `protobuf:"varint,7,opt,name=lot,proto3" json:"lot,omitempty"`
-	Mate          string                 `protobuf:"bytes,8,opt,name=mate,proto3" json:"mate,omitempty"`
-	Owner         string                 `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Digest  uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Expiry  *Expiry                `protobuf:"bytes,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Bundle  string                 `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Pool    string                 `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`
+	Origin  string                 `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	Lot     uint64                 `protobuf:"varint,7,opt,name=lot,proto3" json:"lot,omitempty"`
+	Mate    string                 `protobuf:"bytes,8,opt,name=mate,proto3" json:"mate,omitempty"`
+	Owner   string                 `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	Aliases []string               `protobuf:"bytes,10,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// Its `add` has those of them that the plan did not see.
+	Gains         *AliasChange `protobuf:"bytes,11,opt,name=gains,proto3" json:"gains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,11 +586,25 @@ func (x *Reversal_Wanted) GetOwner() string {
 	return ""
 }
 
+func (x *Reversal_Wanted) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Reversal_Wanted) GetGains() *AliasChange {
+	if x != nil {
+		return x.Gains
+	}
+	return nil
+}
+
 var File_wire_revert_proto protoreflect.FileDescriptor
 
 const file_wire_revert_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/revert.proto\x12\fkestrel.wire\x1a\x11wire/expiry.proto\"\xf9\x01\n" +
+	"\x11wire/revert.proto\x12\fkestrel.wire\x1a\x10wire/alias.proto\x1a\x11wire/expiry.proto\"\xf9\x01\n" +
 	"\x06Revert\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x123\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Revert.ActionR\x06action\x12/\n" +
@@ -590,7 +618,7 @@ const file_wire_revert_proto_rawDesc = "" +
 	"\n" +
 	"APPLY_PART\x10\x02\x12\n" +
 	"\n" +
-	"\x06RETURN\x10\x03\"\xbb\x03\n" +
+	"\x06RETURN\x10\x03\"\x86\x04\n" +
 	"\bReversal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1b.kestrel.wire.Reversal.SeenR\x04seen\x125\n" +
@@ -598,7 +626,7 @@ const file_wire_revert_proto_rawDesc = "" +
 	"\x04Seen\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\x1a\xe4\x01\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x1a\xaf\x02\n" +
 	"\x06Wanted\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12,\n" +
@@ -608,16 +636,21 @@ const file_wire_revert_proto_rawDesc = "" +
 	"\x06origin\x18\x06 \x01(\tR\x06origin\x12\x10\n" +
 	"\x03lot\x18\a \x01(\x04R\x03lot\x12\x12\n" +
 	"\x04mate\x18\b \x01(\tR\x04mate\x12\x14\n" +
-	"\x05owner\x18\t \x01(\tR\x05owner\"\xa3\x01\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\x12\x18\n" +
+	"\aaliases\x18\n" +
+	" \x03(\tR\aaliases\x12/\n" +
+	"\x05gains\x18\v \x01(\v2\x19.kestrel.wire.AliasChangeR\x05gains\"\xca\x01\n" +
 	"\bReverted\x128\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1e.kestrel.wire.Reverted.OutcomeR\aoutcome\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"E\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05alias\x18\x03 \x01(\tR\x05alias\"V\n" +
 	"\aOutcome\x12\v\n" +
 	"\aWAITING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\b\n" +
 	"\x04DONE\x10\x02\x12\v\n" +
 	"\aCHANGED\x10\x03\x12\v\n" +
-	"\aNO_ROOM\x10\x04\"4\n" +
+	"\aNO_ROOM\x10\x04\x12\x0f\n" +
+	"\vALIAS_TAKEN\x10\x05\"4\n" +
 	"\x04Loan\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05given\x18\x02 \x01(\bR\x05givenB#Z!example.com/kestrel/internal/wireb\x06proto3"
@@ -647,20 +680,22 @@ var file_wire_revert_proto_goTypes = []any{
 	(*Reversal_Seen)(nil),   // 7: kestrel.wire.Reversal.Seen
 	(*Reversal_Wanted)(nil), // 8: kestrel.wire.Reversal.Wanted
 	(*Expiry)(nil),          // 9: kestrel.wire.Expiry
+	(*AliasChange)(nil),     // 10: kestrel.wire.AliasChange
 }
 var file_wire_revert_proto_depIdxs = []int32{
-	0, // 0: kestrel.wire.Revert.action:type_name -> kestrel.wire.Revert.Action
-	6, // 1: kestrel.wire.Revert.units:type_name -> kestrel.wire.Revert.Unit
-	7, // 2: kestrel.wire.Reversal.seen:type_name -> kestrel.wire.Reversal.Seen
-	8, // 3: kestrel.wire.Reversal.wanted:type_name -> kestrel.wire.Reversal.Wanted
-	1, // 4: kestrel.wire.Reverted.outcome:type_name -> kestrel.wire.Reverted.Outcome
-	3, // 5: kestrel.wire.Revert.Unit.records:type_name -> kestrel.wire.Reversal
-	9, // 6: kestrel.wire.Reversal.Wanted.expiry:type_name -> kestrel.wire.Expiry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: kestrel.wire.Revert.action:type_name -> kestrel.wire.Revert.Action
+	6,  // 1: kestrel.wire.Revert.units:type_name -> kestrel.wire.Revert.Unit
+	7,  // 2: kestrel.wire.Reversal.seen:type_name -> kestrel.wire.Reversal.Seen
+	8,  // 3: kestrel.wire.Reversal.wanted:type_name -> kestrel.wire.Reversal.Wanted
+	1,  // 4: kestrel.wire.Reverted.outcome:type_name -> kestrel.wire.Reverted.Outcome
+	3,  // 5: kestrel.wire.Revert.Unit.records:type_name -> kestrel.wire.Reversal
+	9,  // 6: kestrel.wire.Reversal.Wanted.expiry:type_name -> kestrel.wire.Expiry
+	10, // 7: kestrel.wire.Reversal.Wanted.gains:type_name -> kestrel.wire.AliasChange
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_revert_proto_init() }
@@ -668,6 +703,7 @@ func file_wire_revert_proto_init() {
 	if File_wire_revert_proto != nil {
 		return
 	}
+	file_wire_alias_proto_init()
 	file_wire_expiry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -3,8 +3,10 @@
 This package talks to one node's HTTP port. A controller that must fail over uses kestrel.sidecar.
 """
 
+from .aliases import Aliases, Numbers
 from .client import Answer, Census, Change, Client, FeedBatch, Host, Peer, Record, Total, space_key
 from .errors import (
+    AliasTaken,
     Compacted,
     Denied,
     Error,
@@ -12,6 +14,7 @@ from .errors import (
     Fenced,
     Held,
     Invalid,
+    NoNumber,
     NotFound,
     OverQuota,
     Refused,
@@ -25,6 +28,8 @@ from .reservations import reserve
 from .session import Session
 
 __all__ = [
+    "AliasTaken",
+    "Aliases",
     "Answer",
     "Census",
     "Change",
@@ -41,7 +46,9 @@ __all__ = [
     "Identity",
     "Invalid",
     "Lease",
+    "NoNumber",
     "NotFound",
+    "Numbers",
     "OverQuota",
     "Peer",
     "Record",

@@ -8,6 +8,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from .aliases import Aliases, alias_terms
 from .clock import now
 from .errors import Refused, Unknown
 from .expiry import Expiry, cause_of, expiry_of, expiry_terms
@@ -37,6 +38,9 @@ class Record:
     pool: str = ""
     owner_address: str = ""
     expiry: Expiry = field(default_factory=Expiry)
+    aliases: list[str] = field(default_factory=list)
+    # Marks what Kestrel keeps at an alias's key. To find the record that has the alias, resolve it.
+    is_alias: bool = False
 
 
 @dataclass(frozen=True)
@@ -146,6 +150,8 @@ def _record(fields: Message) -> Record:
         fields["pool"],
         fields.get("owner_address", ""),
         expiry_of(fields),
+        fields.get("aliases", []),
+        fields.get("is_alias", False),
     )
 
 
@@ -166,6 +172,10 @@ class Client:
     def get(self, key: str) -> Record:
         """Read a record linearizably."""
         return _record(self.transport.call("Ownership/Get", {"key": key})["record"])
+
+    def resolve(self, alias: str) -> Record:
+        """Read the record that has an alias, linearizably, or raise NotFound."""
+        return _record(self.transport.call("Ownership/Resolve", {"alias": alias})["record"])
 
     def peers(self, pool: str) -> list[Peer]:
         """List the controllers of a pool that may hold any of the caller's keys. It asks every cell."""
@@ -247,6 +257,7 @@ class Client:
         *,
         if_version: int | None = None,
         expiry: Expiry | None = None,
+        aliases: Aliases | None = None,
     ) -> int:
         """Save a value under a fence, and return the record's new version."""
         request = {
@@ -255,6 +266,7 @@ class Client:
             "value": b64encode(value).decode(),
             "expected_version": if_version,
             **expiry_terms(expiry),
+            **alias_terms(aliases),
         }
         with told(key, fence, len(value)):
             return int(self.transport.call("Ownership/Put", request)["version"])

@@ -52,6 +52,14 @@ class OverQuota(Refused):
     """A new record, or a larger value, would pass an operator's quota."""
 
 
+class AliasTaken(Refused):
+    """Another record has an alias, or is itself at the alias's key."""
+
+
+class NoNumber(Refused):
+    """A pool of numbers has none that is free."""
+
+
 class Compacted(Refused):
     """A watch or a feed starts before the oldest change that is kept."""
 
@@ -69,14 +77,16 @@ _BY_CODE: dict[int, type[Error]] = {
     11: Compacted,
     16: Refused,
 }
+_BY_FLAG: dict[str, type[Error]] = {"over_quota": OverQuota, "alias_taken": AliasTaken, "no_number": NoNumber}
 
 
 def from_status(status: dict[str, Any]) -> Error:
     """Return the error for a google.rpc.Status."""
     exists = any(detail.get("reason") == "EXISTS" for detail in status.get("details", ()))
     kind = Exists if exists else _BY_CODE.get(status.get("code", 2), Unknown)
-    if any(detail.get("over_quota") for detail in status.get("details", ())):
-        kind = OverQuota
+    for flag, flagged in _BY_FLAG.items():
+        if any(detail.get(flag) for detail in status.get("details", ())):
+            kind = flagged
     error = kind(status.get("message", ""))
     error.ask_again = any(detail.get("ask_again") for detail in status.get("details", ()))
     error.unavailable = status.get("code") == _UNAVAILABLE

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
+from .aliases import Aliases, alias_terms
 from .clock import now
 from .deadline import Deadline
 from .errors import Error, Fenced, NotFound, Refused, Unknown, VersionMismatch
@@ -55,6 +56,8 @@ class Lease:
     _epoch: int = 0
     # The deadline that the lease had when it left its last attachment.
     _kept: float = 0.0
+    # The record's, as they were granted or as the last put that changed them has left them.
+    aliases: list[str] = field(default_factory=list)
 
     @property
     def lost(self) -> bool:
@@ -81,7 +84,14 @@ class Lease:
         """Keep the deadline so far, and let only this attachment extend or end the lease from now on."""
         self._kept, self._attachment = self._deadline, attachment
 
-    def put(self, value: bytes, *, if_version: int | None = None, expiry: Expiry | None = None) -> int:
+    def put(
+        self,
+        value: bytes,
+        *,
+        if_version: int | None = None,
+        expiry: Expiry | None = None,
+        aliases: Aliases | None = None,
+    ) -> int:
         """Save a value and return the new version. After Unknown it never overtakes a later put."""
         self._session._refuse_if_forked()
         deadline = self._session._transport.deadline()
@@ -96,8 +106,12 @@ class Lease:
                 "expected_version": if_version,
                 "sequence": self._sequence,
                 **expiry_terms(expiry),
+                **alias_terms(aliases),
             }
-            return int(self._write(mutation, deadline)["versions"][0])
+            answer = self._write(mutation, deadline)
+            if aliases is not None:
+                self.aliases = answer["alias_lists"][0]["aliases"]
+            return int(answer["versions"][0])
         except Fenced:
             with self._session._lock:
                 self._session._drop(self)

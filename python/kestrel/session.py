@@ -16,6 +16,7 @@ from contextlib import closing, suppress
 from functools import partial
 
 from . import threads
+from .aliases import Aliases, alias_terms
 from .claim import Claim
 from .client import Client
 from .clock import now
@@ -95,22 +96,37 @@ class Session:
         """
         return self._acquire(key, {"queue": wait, "if_exists": if_exists})
 
-    def create(self, key: str, value: bytes, *, expiry: Expiry | None = None) -> Lease:
+    def create(
+        self, key: str, value: bytes, *, expiry: Expiry | None = None, aliases: Aliases | None = None
+    ) -> Lease:
         """Make a record with a value and take its lease, or raise Exists. After Unknown it may exist."""
-        return self._create(key, value, self._transport.deadline(), **expiry_terms(expiry))
+        terms = expiry_terms(expiry) | alias_terms(aliases)
+        return self._create(key, value, self._transport.deadline(), **terms)
 
     def _create(self, key: str, value: bytes, deadline: Deadline, **terms: object) -> Lease:
         return self._acquire(key, {"create": {"value": b64encode(value).decode(), **terms}}, deadline)
 
     def create_bundle(
-        self, label: str, values: Mapping[str, bytes], *, expiry: Expiry | None = None
+        self,
+        label: str,
+        values: Mapping[str, bytes],
+        *,
+        expiry: Expiry | None = None,
+        aliases: Mapping[str, Aliases] | None = None,
     ) -> Lease:
         """Create records of one home that move as one, all or none. The rest are the first one's mates."""
         if not label or not values:
             raise Invalid("a bundle needs a label and at least one record")
-        first, *mates = ({"key": key, "value": b64encode(value).decode()} for key, value in values.items())
-        create = {"value": first["value"], "mates": mates, **expiry_terms(expiry)}
-        return self._acquire(first["key"], {"bundle": label, "create": create})
+        changes = aliases or {}
+        if strangers := changes.keys() - values.keys():
+            raise Invalid(f"aliases are given to {min(strangers)!r}, which is not among the records")
+        first, *mates = (
+            {"key": key, "value": b64encode(value).decode(), **alias_terms(changes.get(key))}
+            for key, value in values.items()
+        )
+        key = first.pop("key")
+        create = {**first, "mates": mates, **expiry_terms(expiry)}
+        return self._acquire(key, {"bundle": label, "create": create})
 
     def request(self, key: str) -> Lease:
         """Take an existing record over with its bundle, without a time limit.
@@ -338,7 +354,7 @@ class Session:
         value = b64decode(grant["value"])
         lease = Lease(grant["key"], int(grant["fence"]), value, int(grant["version"]), self, attachment)
         lease.recalled, lease._bundle = grant["recalled"], grant["bundle"]
-        lease._epoch = int(grant.get("epoch", 0))
+        lease._epoch, lease.aliases = int(grant.get("epoch", 0)), grant.get("aliases", [])
         known = self._leases.get(lease.key)
         if known and known.fence > lease.fence:
             lease._ended = True

@@ -60,6 +60,24 @@ class ControllerTest(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline, "the condition never held")
             time.sleep(0.01)
 
+    def test_aliases_and_numbers_follow_their_record(self) -> None:
+        pool, guti, mate = kestrel.Numbers(self.key + "/ip/", 7, 7), self.key + "/guti", self.key + "/mate"
+        session, wanted = self.session("a"), kestrel.Aliases(add=[guti], take=[pool])
+        first = session.create_bundle("pair", {self.key: b"", mate: b""}, aliases={mate: wanted})
+        second = first.mates[0]
+        self.assertEqual((pool.among(first.aliases), pool.among(second.aliases)), (None, 7))
+        self.assertEqual(self.client.resolve(pool.alias(7)).key, mate)
+        self.assertTrue(self.client.get(guti).is_alias)
+        self.assertRaises(kestrel.NoNumber, first.put, b"", aliases=kestrel.Aliases(take=[pool]))
+        self.assertRaises(kestrel.AliasTaken, session.create, self.key + "/rival", b"", aliases=wanted)
+        self.assertRaises(kestrel.Invalid, kestrel.Aliases, add=guti)
+        self.assertEqual(second.put(b"", aliases=kestrel.Aliases(remove=[guti])), 2)
+        self.assertEqual(second.aliases, [pool.alias(7)])
+        self.assertRaises(kestrel.NotFound, self.client.resolve, guti)
+        session.write(sidecar.Mutation(first, b"", aliases=kestrel.Aliases(add=[guti])))
+        self.assertEqual(first.aliases, [guti])
+        self.assertEqual(self.client.resolve(guti).aliases, [guti])
+
     def test_records_expire(self) -> None:
         changes, session, hour = self.client.watch(self.key), self.session("a"), kestrel.Expiry(unowned=3600)
         lease = session.create_bundle("pair", {self.key: b"", self.key + "/mate": b""}, expiry=hour)

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/route"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/apiwire"
 	"example.com/kestrel/internal/wire/hostwire"
@@ -153,13 +154,16 @@ func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePage
 	}
 	for _, r := range request.Page.Records {
 		// A voter of 0.7.0 would keep a record that the others delete.
-		if r.Expiry != nil && k.Maps.Atlas().Format() < replica.Format080 {
-			return nil, invalidf("%s has an expiry, which needs the format of 0.8.0: run 'kestrel admin finish-upgrade', and then this command again", r.Key)
+		if (r.Expiry != nil || len(r.Aliases) > 0 || r.IsAlias) && k.Maps.Atlas().Format() < replica.Format080 {
+			return nil, invalidf("%s has an expiry or aliases, which need the format of 0.8.0: run 'kestrel admin finish-upgrade', and then this command again", r.Key)
+		}
+		if err := limits.Aliases(r.Aliases); err != nil {
+			return nil, invalidf("%s: %v", r.Key, err)
 		}
 		page.Fence = max(page.Fence, r.Fence)
 		page.Records = append(page.Records, &wire.SavedRecord{
 			Key: r.Key, Value: r.Value, Version: r.Version, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Origin: r.Origin, LastOwner: r.Lot,
-			Expiry: apiwire.Expiry(r.Expiry),
+			Expiry: apiwire.Expiry(r.Expiry), Aliases: r.Aliases, IsAlias: r.IsAlias,
 		})
 	}
 	state, err := k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: page})

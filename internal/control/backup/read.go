@@ -252,7 +252,7 @@ func (r *reading) copyHome(records, values, hosts lease.Cursor, home string) (co
 		}
 		record := &kestrelv1.BackupRecord{
 			Key: saved.Key, Value: saved.Value, Version: saved.Version, Fence: saved.Fence, Bundle: saved.Bundle, Pool: saved.Pool, Origin: saved.Origin,
-			Expiry: apiwire.PublicExpiry(saved.Expiry),
+			Expiry: apiwire.PublicExpiry(saved.Expiry), Aliases: saved.Aliases, IsAlias: saved.IsAlias,
 		}
 		if saved.Bundle != "" {
 			record.Lot = lease.Lot(lease.SessionID(cmp.Or(saved.Owner.GetSession(), saved.LastOwner)))

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/net/aliases"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -64,15 +65,13 @@ func (k *Keeper) Revert(ctx context.Context, request *kestrelv1.RevertRequest) (
 	}
 	var result *wire.Result
 	response := &kestrelv1.RevertResponse{}
-	done := make(chan struct{})
-	k.Caller.Submit(&route.Operation{
+	(&aliases.Registrar{Caller: k.Caller}).Run(&route.Operation{
 		Body: &wire.Operation{Kind: &wire.Operation_Revert{Revert: step}}, Home: step.Home, Deadline: deadline,
 		Done: func(cell group.ID, answer *wire.Result, failure error) {
 			result, err, response.Cell = answer, failure, uint64(cell)
-			close(done)
 		},
 	})
-	if <-done; err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if result.Code != wire.Code_OK {
@@ -80,7 +79,7 @@ func (k *Keeper) Revert(ctx context.Context, request *kestrelv1.RevertRequest) (
 	}
 	response.Wait = result.RevertWaits
 	for _, unit := range result.Reverted {
-		response.Units = append(response.Units, &kestrelv1.Reverted{Outcome: kestrelv1.Reverted_Outcome(unit.Outcome), Detail: unit.Detail})
+		response.Units = append(response.Units, &kestrelv1.Reverted{Outcome: kestrelv1.Reverted_Outcome(unit.Outcome), Detail: unit.Detail, Alias: unit.Alias})
 	}
 	return response, nil
 }
@@ -97,7 +96,10 @@ func cellRevert(request *kestrelv1.RevertRequest) (*wire.Revert, error) {
 			if !limits.Covers(request.Prefix, r.Key) || limits.HomeOf(r.Key) != public.Home {
 				return nil, invalidf("%q is not in home %q and under the prefix %q", r.Key, public.Home, request.Prefix)
 			}
-			unit.Records = append(unit.Records, cellReversal(r))
+			if err := limits.Aliases(r.Wanted.GetGainedAliases()); err != nil {
+				return nil, invalidf("%s: %v", r.Key, err)
+			}
+			unit.Records = append(unit.Records, cellReversal(r, step.Action == wire.Revert_APPLY || step.Action == wire.Revert_APPLY_PART))
 		}
 		step.Units = append(step.Units, unit)
 	}
@@ -107,7 +109,7 @@ func cellRevert(request *kestrelv1.RevertRequest) (*wire.Revert, error) {
 	return step, nil
 }
 
-func cellReversal(public *kestrelv1.Reversal) *wire.Reversal {
+func cellReversal(public *kestrelv1.Reversal, writes bool) *wire.Reversal {
 	reversal := &wire.Reversal{Key: public.Key}
 	if seen := public.Seen; seen != nil {
 		reversal.Seen = &wire.Reversal_Seen{Version: seen.Version, Fence: seen.Fence, Digest: seen.Digest}
@@ -115,7 +117,10 @@ func cellReversal(public *kestrelv1.Reversal) *wire.Reversal {
 	if w := public.Wanted; w != nil {
 		reversal.Wanted = &wire.Reversal_Wanted{
 			Digest: w.Digest, Value: w.Value, Expiry: apiwire.Expiry(w.Expiry),
-			Bundle: w.Bundle, Pool: w.Pool, Origin: w.Origin, Lot: w.Lot, Mate: w.Mate, Owner: w.Owner,
+			Bundle: w.Bundle, Pool: w.Pool, Origin: w.Origin, Lot: w.Lot, Mate: w.Mate, Owner: w.Owner, Aliases: w.Aliases,
+		}
+		if writes && len(w.GainedAliases) > 0 {
+			reversal.Wanted.Gains = &wire.AliasChange{Add: w.GainedAliases}
 		}
 	}
 	return reversal

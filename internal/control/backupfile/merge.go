@@ -283,7 +283,7 @@ func (m *merger) add(record *kestrelv1.BackupRecord) (err error) {
 func (m *merger) changed(old *kestrelv1.BackupRecord, change *patched) (*kestrelv1.BackupRecord, error) {
 	record := &kestrelv1.BackupRecord{Key: old.Key, Version: change.version, Fence: change.fence}
 	if !change.fresh {
-		record.Value, record.Expiry = old.Value, old.Expiry
+		record.Value, record.Expiry, record.Aliases, record.IsAlias = old.Value, old.Expiry, old.Aliases, old.IsAlias
 		record.Bundle, record.Pool, record.Origin, record.Lot = old.Bundle, old.Pool, old.Origin, old.Lot
 	}
 	if l := change.labels; l != nil {
@@ -295,7 +295,8 @@ func (m *merger) changed(old *kestrelv1.BackupRecord, change *patched) (*kestrel
 	if err := m.readPuts(change.batchAt); err != nil {
 		return nil, err
 	}
-	record.Value, record.Expiry = m.puts[record.Key].GetValue(), m.puts[record.Key].GetExpiry()
+	put := m.puts[record.Key]
+	record.Value, record.Expiry, record.Aliases, record.IsAlias = put.GetValue(), put.GetExpiry(), put.GetAliases(), put.GetIsAlias()
 	return record, nil
 }
 

@@ -69,6 +69,8 @@ const (
 	Held Reason = "held"
 	// NoRoom is for a unit that a quota or a limit refuses.
 	NoRoom Reason = "no_room"
+	// AliasTaken is for a record that has been reverted without an alias, which could not be claimed for it.
+	AliasTaken Reason = "alias_taken"
 	// Straddles is for a unit that was written in one batch with a record outside the prefix.
 	Straddles Reason = "straddles"
 	// Unreachable is for a home that cannot be read or written, as when its cell has no majority.
@@ -176,6 +178,10 @@ func (p *Plan) compareAll(ctx context.Context, homes []string) error {
 
 func (p *Plan) addPage(past *pastHome, page *kestrelv1.BackupPage) error {
 	for _, r := range page.Records {
+		if r.IsAlias {
+			// It follows the record that lists it.
+			continue
+		}
 		if p.covers(r.Key) {
 			if err := past.add(r, p.values); err != nil {
 				return err

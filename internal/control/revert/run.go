@@ -34,8 +34,9 @@ type runner struct {
 	// greetings bounds the homes that are taking their first step, which is empty.
 	greetings *semaphore.Weighted
 
-	doneMu sync.Mutex
-	done   Counts
+	doneMu  sync.Mutex
+	done    Counts
+	blocked []blockedUnit
 }
 
 // Run carries the plan out, at so many records a second at most, and returns what it has done. It tells progress of
@@ -49,11 +50,15 @@ func (p *Plan) Run(ctx context.Context, recordsPerSecond int, progress func(Coun
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		var homes sync.WaitGroup
-		for _, home := range p.homes {
-			homes.Go(func() { r.runHome(ctx, home, min(recordsPerSecond, pageRecords)) })
+		run := func(plans []*homePlan) {
+			var homes sync.WaitGroup
+			for _, home := range plans {
+				homes.Go(func() { r.runHome(ctx, home, min(recordsPerSecond, pageRecords)) })
+			}
+			homes.Wait()
 		}
-		homes.Wait()
+		run(p.homes)
+		r.runBlocked(ctx, run)
 	}()
 	for ticks := time.Tick(time.Second); ; {
 		select {
@@ -191,6 +196,10 @@ func (h *homeRun) conclude(u unit, outcome *kestrelv1.Reverted) {
 		for _, r := range u {
 			h.done.add(r.action)
 		}
+	case kestrelv1.Reverted_ALIAS_TAKEN:
+		h.doneMu.Lock()
+		defer h.doneMu.Unlock()
+		h.blocked = append(h.blocked, blockedUnit{u, outcome})
 	case kestrelv1.Reverted_CHANGED:
 		h.leave(u.left(Changed, outcome.Detail+" has changed since the plan was made")...)
 	case kestrelv1.Reverted_NO_ROOM:

@@ -42,18 +42,19 @@ type comparison struct {
 
 // see takes a record as it is now.
 func (c *comparison) see(now client.Record) {
-	if !c.covers(now.Key) {
+	if !c.covers(now.Key) || now.IsAlias {
 		return
 	}
 	seen := &kestrelv1.Reversal_Seen{Version: now.Version, Fence: uint64(now.Fence), Digest: xxhash.Sum64(now.Value)}
 	r := &reversal{Reversal: &kestrelv1.Reversal{Key: now.Key, Seen: seen}, action: Delete, owner: now.Owner, bundle: now.Bundle, past: c.past.byKey[now.Key]}
 	if past := r.past; past != nil {
 		past.listed = true
-		r.Wanted = &kestrelv1.Reversal_Wanted{Digest: past.digest, Expiry: past.Expiry}
+		r.Wanted = &kestrelv1.Reversal_Wanted{Digest: past.digest, Expiry: past.Expiry, Aliases: past.Aliases}
+		r.Wanted.GainedAliases = slices.DeleteFunc(slices.Clone(past.Aliases), func(alias string) bool { return slices.Contains(now.Aliases, alias) })
 		switch {
 		case past.digest != seen.Digest:
 			r.action, r.value = Rewrite, past.value
-		case client.ExpiryOf(past.Expiry) != now.Expiry:
+		case client.ExpiryOf(past.Expiry) != now.Expiry, !slices.Equal(past.Aliases, now.Aliases):
 			r.action = Rewrite
 		default:
 			r.action = ""
@@ -69,6 +70,7 @@ func (c *comparison) finishList() bool {
 			continue
 		}
 		wanted := &kestrelv1.Reversal_Wanted{Digest: past.digest, Expiry: past.Expiry, Bundle: past.Bundle, Pool: past.Pool, Origin: past.Origin, Lot: past.Lot}
+		wanted.Aliases, wanted.GainedAliases = past.Aliases, past.Aliases
 		c.records = append(c.records, &reversal{Reversal: &kestrelv1.Reversal{Key: past.Key, Wanted: wanted}, action: Recreate, value: past.value, past: past})
 		c.differs = true
 	}

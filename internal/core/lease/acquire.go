@@ -142,6 +142,8 @@ func (s *State) checkAcquire(h *home, acquire *wire.Acquire) *wire.Result {
 	}
 	r, added := s.records.find(acquire.Key), max(len(acquire.Create), 1)
 	switch {
+	case r != nil && r.naming == pointing:
+		return failure(wire.Code_INVALID, "%q is an alias, which nobody can hold: resolve it", acquire.Key)
 	case r == nil && acquire.Existing:
 		return failure(wire.Code_NOT_FOUND, "no record %q", acquire.Key)
 	case acquire.Bundle != "" && (r == nil || r.bundle != acquire.Bundle) && !s.bundleTakes(h, acquire.Bundle, acquire.Controller, added):
@@ -149,7 +151,7 @@ func (s *State) checkAcquire(h *home, acquire *wire.Acquire) *wire.Result {
 	case r == nil && s.records.len()+added > maxRecords:
 		return failure(wire.Code_FULL, "the cell has %d records, which is the limit", maxRecords)
 	case r == nil:
-		return cmp.Or(s.refuseOverbooking(acquire), s.refuseCreation(h, acquire), s.refuseRecord(), s.refuseGrowth(acquire.Create))
+		return cmp.Or(s.refuseOverbooking(acquire), s.refuseCreation(h, acquire), s.refuseRecord(), s.refuseGrowth(acquire.Create), s.refuseAliases(h, acquire.Create))
 	}
 	return nil
 }

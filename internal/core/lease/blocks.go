@@ -14,8 +14,9 @@ import (
 //
 //	event: kind and flags | version | fence | key | owner | value | if labelled: bundle | pool | with a heritage: origin | holder
 //	       | with an expiry: its two times | the cause of a delete | if dated: Unix milliseconds | if it has one: the owner's address
+//	       | if it has any: its aliases
 //
-// Only the first event of a batch is dated. Entries before format 8 leave no dates, expiries or addresses.
+// Only the first event of a batch is dated. Entries before format 8 leave no dates, expiries, addresses or aliases.
 const (
 	kindMask     = 0x03
 	expiryFlag   = 0x04
@@ -24,6 +25,8 @@ const (
 	labelledFlag = 0x20
 	heritageFlag = 0x40
 	addressFlag  = 0x80
+	// The next two bits are its naming.
+	namingShift = 8
 	// A block ends with the first batch that takes it past this size.
 	blockBytes = 128 << 10
 )
@@ -70,7 +73,7 @@ func (e *event) appendTo(data []byte) []byte {
 	if e.address != "" {
 		flags |= addressFlag
 	}
-	data = binary.AppendUvarint(data, uint64(flags))
+	data = binary.AppendUvarint(data, uint64(flags)|uint64(e.naming)<<namingShift)
 	data = binary.AppendUvarint(data, e.version)
 	data = binary.AppendUvarint(data, uint64(e.fence))
 	data = appendText(data, e.key)
@@ -92,6 +95,9 @@ func (e *event) appendTo(data []byte) []byte {
 	}
 	if e.address != "" {
 		data = appendText(data, e.address)
+	}
+	if e.naming == aliased {
+		data = appendText(data, string(*e.listing))
 	}
 	return data
 }
@@ -128,6 +134,9 @@ func ReadBlock(block replica.ChangeBlock, query *wire.WatchQuery, maxBytes int) 
 		}
 		if flags&addressFlag != 0 {
 			e.address = string(in.text())
+		}
+		if e.naming = naming(flags >> namingShift); e.naming == aliased {
+			e.listing = new(listing(in.text()))
 		}
 		events.push(e)
 	}

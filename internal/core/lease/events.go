@@ -25,6 +25,7 @@ type event struct {
 	joined bool
 	// expired is a wire.Idle, and says that an expiry has caused a delete.
 	expired      uint8
+	naming       naming
 	key, owner   string
 	address      string
 	value        []byte
@@ -34,11 +35,12 @@ type event struct {
 	// heritage is set in a followed home's changes of owner.
 	heritage *heritage
 	expiry   expiry
+	listing  *listing
 	// atMs is the leader's Unix time at the entry, or zero.
 	atMs int64
 }
 
-func (e event) size() int { return len(e.value) + eventOverheadBytes }
+func (e event) size() int { return len(e.value) + e.listing.bytes() + eventOverheadBytes }
 
 // eventLog bounds the events of all homes together. Each home holds its own, the last of which
 // has the home's revision.
@@ -67,6 +69,9 @@ func (log *eventLog) endBatch() { log.inBatch, log.begun = false, false }
 func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
 	e := event{kind: kind, key: r.key, owner: r.ownerName(), address: r.ownerAddress(), value: value, version: r.version, fence: r.fence, expiry: r.expiry}
+	if r.naming != unnamed {
+		e.naming, e.listing = r.naming, r.listing()
+	}
 	if kind == wire.Event_DELETE {
 		e.expired = uint8(log.expired)
 	}
@@ -213,6 +218,7 @@ func (e *event) wantedBy(query *wire.WatchQuery) bool {
 
 func (e *event) record(whole bool) *wire.Record {
 	record := &wire.Record{Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, OwnerAddress: e.address, Fence: uint64(e.fence), Bundle: e.bundle, Pool: e.pool, Expiry: e.expiry.describe()}
+	record.Aliases, record.IsAlias = e.listing.keys(), e.naming == pointing
 	if whole && e.heritage != nil {
 		record.Heritage = e.heritage.describe()
 	}

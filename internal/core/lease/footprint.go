@@ -32,7 +32,7 @@ func (s *State) Use() replica.Use {
 func (s *State) recordsMemory() int {
 	store := s.records
 	return s.sizes.keys + s.sizes.bundles + store.len()*recordIndexBytes + store.private*privateBytes + len(store.parkedAcquires)*parkedBytes +
-		len(s.idleTimers.of)*idleTimerBytes
+		len(s.idleTimers.of)*idleTimerBytes + store.namingMemory()
 }
 
 func bundleMemory(label string) int {

@@ -273,7 +273,10 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	}
 	s.installVoided(h, page.Voided)
 	s.saved.Fence, h.Installed = max(s.saved.Fence, page.Fence), strings.Clone(page.Next)
-	if !page.Restore {
+	h.VoidedTicket = max(h.VoidedTicket, page.VoidedTicket)
+	if page.Restore {
+		s.aliasNews.alarm = s.index
+	} else {
 		h.Revision, h.Source = page.Revision, page.Source
 	}
 	if page.Next == "" {
@@ -349,7 +352,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 	if h == nil || !h.serving() && h.Phase != wire.HomeState_FROZEN {
 		return s.wrongCell(query.GetHome())
 	}
-	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source}
+	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source, VoidedTicket: h.VoidedTicket}
 	staged := newStamps(query.Staged)
 	values := runReader{State: s, wants: func(_, r *record) bool { return r.home == h && !staged.has(r) }}
 	size, most := 0, min(cmp.Or(int(query.PageBytes), exportPageBytes), exportPageBytes)

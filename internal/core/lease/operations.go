@@ -51,7 +51,7 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 		return elsewhere
 	}
 	result := s.dispatch(operation, h)
-	if result.Code != wire.Code_EARLY && result.Code != wire.Code_TOO_OLD && result.Code != wire.Code_AFTER_REFUSAL {
+	if result.Code != wire.Code_EARLY && result.Code != wire.Code_TOO_OLD && result.Code != wire.Code_AFTER_REFUSAL && result.Code != wire.Code_STALE_TICKET {
 		s.keepReceipt(operation.Id, result)
 	}
 	return result
@@ -77,6 +77,8 @@ func homeOf(operation *wire.Operation) (string, error) {
 		return limits.Home(kind.Revoke.GetKey())
 	case *wire.Operation_Revert:
 		return limits.Home(kind.Revert.GetHome() + "/-")
+	case *wire.Operation_AliasSteps:
+		return limits.Home(kind.AliasSteps.GetHome() + "/-")
 	case *wire.Operation_AmendHosts:
 		return kind.AmendHosts.GetHome(), nil
 	case *wire.Operation_Follow:
@@ -101,6 +103,8 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.revoke(operation, kind.Revoke)
 	case *wire.Operation_Revert:
 		return s.revert(h, kind.Revert)
+	case *wire.Operation_AliasSteps:
+		return s.aliasSteps(h, kind.AliasSteps.Steps)
 	case *wire.Operation_Attach:
 		return s.offer(operation, kind.Attach)
 	case *wire.Operation_Detach:
@@ -129,7 +133,7 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 }
 
 // complete adds to a result what receipts leave out: the value that comes with a grant, the
-// places in a home's queues, withdrawn grants, the keys of a full quota, and the homes that a drain has counted.
+// places in a home's queues, withdrawn grants, changed aliases, the keys of a full quota, and the homes that a drain has counted.
 func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.Result {
 	if c, home := s.sessions[SessionID(operation.Session)], operation.GetAttach().GetHome(); c != nil && home != "" {
 		result.Waiting = c.waitingIn(home)
@@ -154,6 +158,9 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 	}
 	if acquire := operation.GetAcquire(); acquire != nil && result.Code == wire.Code_OVER_QUOTA {
 		result.QuotaKeys = s.refusedKeys(acquire)
+	}
+	if result.Code == wire.Code_OK || result.Code == wire.Code_QUEUED {
+		result = s.withListings(operation, result)
 	}
 	if result.Grant == nil {
 		return result

@@ -65,6 +65,8 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 		answer = s.queryPool(kind.Pool)
 	case *wire.Query_Hosts:
 		answer = s.queryHosts(kind.Hosts)
+	case *wire.Query_Aliases:
+		answer = &wire.Answer{Aliases: s.queryAliases(kind.Aliases)}
 	case *wire.Query_Export:
 		answer = s.export(kind.Export)
 	}
@@ -115,6 +117,7 @@ func (s *State) wrongCell(name string) *wire.Answer {
 func (s *State) describe(r *record, withValue bool) *wire.Record {
 	described := &wire.Record{
 		Key: r.key, Version: r.version, Owner: r.listedOwner(), OwnerAddress: r.ownerAddress(), Fence: uint64(r.fence), Bundle: r.bundle, Pool: r.pool, Expiry: r.expiry.describe(),
+		Aliases: r.aliases(), IsAlias: r.naming == pointing,
 	}
 	if withValue {
 		described.Value = s.value(r)

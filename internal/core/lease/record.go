@@ -280,7 +280,7 @@ func (r *record) grantWith(value []byte) *wire.Grant {
 	return &wire.Grant{
 		Key: r.key, Fence: uint64(r.fence), Value: value, Version: r.version, Bundle: r.bundle,
 		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch, Unheard: r.isUnheard(),
-		AwaitsRenewal: r.handedBy() != 0, Balanced: r.balanced,
+		AwaitsRenewal: r.handedBy() != 0, Balanced: r.balanced, Aliases: r.aliases(),
 	}
 }
 

@@ -20,6 +20,9 @@ func (s *State) revert(h *home, step *wire.Revert) *wire.Result {
 	if err := checkRevert(h, step); err != nil {
 		return failure(wire.Code_INVALID, "%v", err)
 	}
+	if refusal := refuseTickets(h, step); refusal != nil {
+		return refusal
+	}
 	result, number := &wire.Result{}, loan(s.nextFence())
 	for _, unit := range step.Units {
 		lent := s.lentOf(unit)
@@ -27,7 +30,7 @@ func (s *State) revert(h *home, step *wire.Revert) *wire.Result {
 		if step.Action != wire.Revert_RETURN {
 			outcome = s.revertUnit(h, unit, step.Action, number)
 		}
-		failed := outcome.Outcome == wire.Reverted_CHANGED || outcome.Outcome == wire.Reverted_NO_ROOM
+		failed := outcome.Outcome == wire.Reverted_CHANGED || outcome.Outcome == wire.Reverted_NO_ROOM || outcome.Outcome == wire.Reverted_ALIAS_TAKEN
 		if failed || step.Action == wire.Revert_RETURN || step.Action == wire.Revert_APPLY && outcome.Outcome == wire.Reverted_DONE {
 			for _, r := range lent {
 				s.endLoan(r)
@@ -46,7 +49,7 @@ func checkRevert(h *home, step *wire.Revert) error {
 		for _, reversal := range unit.Records {
 			wanted := reversal.Wanted
 			err := errors.Join(
-				checkLaterKey(h, reversal.Key, named), limits.Value(wanted.GetValue()), checkExpiry(wanted.GetExpiry()),
+				checkLaterKey(h, reversal.Key, named), limits.Value(wanted.GetValue()), checkExpiry(wanted.GetExpiry()), limits.Aliases(wanted.GetAliases()),
 				limits.Name("bundle", wanted.GetBundle()), limits.Name("pool", wanted.GetPool()),
 			)
 			if err != nil {
@@ -101,7 +104,7 @@ func (s *State) revertUnit(h *home, unit *wire.Revert_Unit, action wire.Revert_A
 	var due []*wire.Reversal
 	for _, reversal := range unit.Records {
 		switch r := s.records.find(reversal.Key); {
-		case !s.isAsSeen(r, reversal.Seen) && !s.isAsWanted(r, reversal.Wanted):
+		case r != nil && r.naming == pointing, !s.isAsSeen(r, reversal.Seen) && !s.isAsWanted(r, reversal.Wanted):
 			return &wire.Reverted{Outcome: wire.Reverted_CHANGED, Detail: reversal.Key}
 		case s.needsChange(r, reversal):
 			due = append(due, reversal)
@@ -109,6 +112,9 @@ func (s *State) revertUnit(h *home, unit *wire.Revert_Unit, action wire.Revert_A
 			// An earlier part has changed it, and it is to stay until the last.
 			s.borrow(r, number)
 		}
+	}
+	if unclaimed := checkGains(due); unclaimed != nil {
+		return unclaimed
 	}
 	ready := true
 	for _, reversal := range due {
@@ -143,7 +149,12 @@ func (s *State) isAsWanted(r *record, wanted *wire.Reversal_Wanted) bool {
 	if r == nil || wanted == nil {
 		return r == nil && wanted == nil
 	}
-	return r.expiry == expiryOf(wanted.Expiry) && xxhash.Sum64(s.value(r)) == wanted.Digest
+	return r.hasTermsOf(wanted) && xxhash.Sum64(s.value(r)) == wanted.Digest
+}
+
+// hasTermsOf compares what a write sets beside the value.
+func (r *record) hasTermsOf(wanted *wire.Reversal_Wanted) bool {
+	return r.expiry == expiryOf(wanted.Expiry) && slices.Equal(r.aliases(), wanted.Aliases)
 }
 
 // needsChange is for a record that is as seen or as wanted.
@@ -152,7 +163,7 @@ func (s *State) needsChange(r *record, reversal *wire.Reversal) bool {
 	case r == nil || reversal.Wanted == nil:
 		return (r == nil) != (reversal.Wanted == nil)
 	case keepsValue(reversal):
-		return r.expiry != expiryOf(reversal.Wanted.Expiry)
+		return !r.hasTermsOf(reversal.Wanted)
 	}
 	return s.isAsSeen(r, reversal.Seen)
 }
@@ -205,9 +216,9 @@ func (s *State) reverse(h *home, due []*wire.Reversal) {
 			made = append(made, reversal)
 			s.recreate(h, reversal)
 		case keepsValue(reversal):
-			s.rewrite(r, s.value(r), wanted.Expiry)
+			s.rewrite(r, s.value(r), wanted)
 		default:
-			s.rewrite(r, wanted.Value, wanted.Expiry)
+			s.rewrite(r, wanted.Value, wanted)
 		}
 	}
 	for _, r := range deleted {
@@ -219,9 +230,10 @@ func (s *State) reverse(h *home, due []*wire.Reversal) {
 }
 
 // rewrite is put for a record in whose lease nobody believes.
-func (s *State) rewrite(r *record, value []byte, expiry *wire.Expiry) {
+func (s *State) rewrite(r *record, value []byte, wanted *wire.Reversal_Wanted) {
 	r.version++
-	s.setExpiry(r, expiryOf(expiry))
+	s.setExpiry(r, expiryOf(wanted.Expiry))
+	s.setAliases(r, wanted.Aliases)
 	s.setValue(r, value)
 	s.emit(wire.Event_PUT, r, value)
 }
@@ -244,7 +256,7 @@ func (s *State) recreate(h *home, reversal *wire.Reversal) {
 		t.pool, t.origin, t.lastOwner, t.next = mate.pool, mate.origin, mate.lotName().holder, mate.next
 		r.orphan, r.gathering = mate.orphan, mate.gathering || mate.held()
 	})
-	s.rewrite(r, wanted.Value, wanted.Expiry)
+	s.rewrite(r, wanted.Value, wanted)
 	s.emit(wire.Event_OWNER, r, nil)
 }
 

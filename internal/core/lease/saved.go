@@ -184,7 +184,7 @@ func (r *record) saveInto(saved *wire.SavedRecord, owner *wire.Claim) *wire.Save
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
 		Addressed: r.addressed, FormerPool: r.formerPool, Relabelling: r.relabelling, Unheard: r.unheard, Pending: r.pending,
-		Loan: r.loan.save(), Expiry: r.expiry.describe(),
+		Loan: r.loan.save(), Expiry: r.expiry.describe(), Aliases: r.aliases(), IsAlias: r.naming == pointing,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -243,6 +243,7 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	}
 	r.edit().loan = savedLoan(saved.Loan)
 	s.setExpiry(r, expiryOf(saved.Expiry))
+	s.restoreNaming(r, saved)
 	s.setBundle(r, saved.Bundle)
 }
 

@@ -84,6 +84,7 @@ type State struct {
 	// lent holds the served records that have a loan.
 	lent       *recordIndex
 	idleTimers idleTimers
+	aliasNews  aliasNews
 	// expired is for TakeExpired.
 	expired uint64
 

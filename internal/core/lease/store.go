@@ -28,6 +28,7 @@ type recordStore struct {
 	collided map[string]slot
 	sharing
 	parking
+	aliasing
 }
 
 func newRecordStore() *recordStore {

@@ -35,6 +35,7 @@ type likeness struct {
 	next   succession
 	// balanced says that the lease came by a rebalance or a revert, which must not pass for a failover.
 	balanced bool
+	naming   naming
 	// lastOwner is the session that last held an unowned record of a bundle.
 	lastOwner SessionID
 	// takenFrom is the session from which an operator has revoked the record, until its next lease.

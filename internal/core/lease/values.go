@@ -69,6 +69,7 @@ func (s *State) remove(r *record) {
 	r.setRelabelling(nil)
 	r.noteRemoved()
 	s.setExpiry(r, expiry{})
+	s.records.setNaming(r, unnamed, nil)
 	s.ordered.Delete(r)
 	s.records.remove(r)
 	s.values.forget(r)
@@ -122,5 +123,6 @@ func (s *State) clearValue(r *record) {
 	s.values.forget(r)
 	s.account(r, 0, 0)
 	s.setExpiry(r, expiry{})
+	s.records.setNaming(r, unnamed, nil)
 	r.version = 0
 }

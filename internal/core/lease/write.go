@@ -118,6 +118,11 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	if refusal == nil {
 		refusal = s.refuseGrowth(mutations)
 	}
+	if refusal == nil && dependent == nil {
+		if refusal = s.refuseAliases(h, mutations); refusal.GetCode() == wire.Code_STALE_TICKET {
+			return refusal
+		}
+	}
 	if refusal == nil && dependent != nil {
 		refusal = failure(wire.Code_CANCELLED, "the write to %q comes after one that was refused", dependent.Key)
 		if dependent.Negotiable {
@@ -162,6 +167,9 @@ func (s *State) put(r *record, m *wire.Mutation) {
 	if m.Expiry != nil {
 		s.setExpiry(r, expiryOf(m.Expiry))
 	}
+	if m.Aliases != nil {
+		s.setAliases(r, changed(r.aliases(), m.Aliases))
+	}
 	s.setValue(r, m.Value)
 	s.emit(wire.Event_PUT, r, m.Value)
 }
@@ -170,6 +178,9 @@ func (s *State) put(r *record, m *wire.Mutation) {
 func (s *State) delete(r *record, tellOwner bool) {
 	r.version++
 	s.emit(wire.Event_DELETE, r, nil)
+	if r.naming == aliased {
+		s.setAliases(r, nil)
+	}
 	if tellOwner {
 		s.revoked(r.owner.session, r)
 	}

@@ -26,14 +26,19 @@ func (d *Drill) administer(call func(context.Context, kestrelv1.AdminClient) err
 	})
 }
 
-func (d *Drill) operate(call func(context.Context, *client.Client) error) error {
+// dialSite returns an operator's client of one site.
+func (d *Drill) dialSite(site int) (*client.Client, error) {
 	options := []client.Option{client.WithTLS(d.cluster.TLS)}
 	if !d.Loopback {
 		options = append(options, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			return d.stage.dial(ctx, d, addr)
 		}))
 	}
-	operator, err := client.Dial([]string{d.fleet[len(d.fleet)-1].Addr}, options...)
+	return client.Dial([]string{d.fleet[site].Addr}, options...)
+}
+
+func (d *Drill) operate(call func(context.Context, *client.Client) error) error {
+	operator, err := d.dialSite(len(d.fleet) - 1)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 
 // The methods that change nothing. Any other of their services needs a controller or an operator.
 var (
-	reading = []string{"/kestrel.v1.Ownership/Get", "/kestrel.v1.Ownership/List", "/kestrel.v1.Ownership/Watch", "/kestrel.v1.Ownership/Feed", "/kestrel.v1.Ownership/Locate"}
+	reading = []string{"/kestrel.v1.Ownership/Get", "/kestrel.v1.Ownership/Resolve", "/kestrel.v1.Ownership/List", "/kestrel.v1.Ownership/Watch", "/kestrel.v1.Ownership/Feed", "/kestrel.v1.Ownership/Locate"}
 	viewing = []string{"/kestrel.v1.Admin/Status", "/kestrel.v1.Admin/Failovers", "/kestrel.v1.Admin/Controllers"}
 )
 

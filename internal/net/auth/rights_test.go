@@ -53,5 +53,5 @@ func TestAViewerMayCallOnlyWhatReads(t *testing.T) {
 			try(stream.StreamName)
 		}
 	}
-	require.ElementsMatch(t, []string{"Get", "List", "Watch", "Feed", "Locate", "Status", "Failovers", "Controllers", "Search"}, allowed)
+	require.ElementsMatch(t, []string{"Get", "Resolve", "List", "Watch", "Feed", "Locate", "Status", "Failovers", "Controllers", "Search"}, allowed)
 }

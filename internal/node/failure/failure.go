@@ -96,6 +96,10 @@ func OfCode(code wire.Code, detail, key string) error {
 		refusal := explain(kestrelv1.Failure_REFUSED, "it would pass a quota")
 		refusal.Detail.OverQuota = true
 		return refusal
+	case wire.Code_ALIAS_TAKEN, wire.Code_NO_NUMBER:
+		refusal := New(kestrelv1.Failure_REFUSED, "%s", detail)
+		refusal.Detail.AliasTaken, refusal.Detail.NoNumber = code == wire.Code_ALIAS_TAKEN, code == wire.Code_NO_NUMBER
+		return refusal
 	case wire.Code_NO_TARGET:
 		return explain(kestrelv1.Failure_REFUSED, "no running controller has that name")
 	case wire.Code_CANCELLED, wire.Code_AFTER_REFUSAL:

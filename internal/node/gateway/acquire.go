@@ -86,6 +86,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 func (s *session) askedGrant(grant *wire.Grant) *kestrelv1.Grant {
 	public := s.grant(grant)
 	public.Value, public.Version, public.Recalled, public.RequestId = grant.Value, grant.Version, grant.Recalled, grant.Acquire^s.who.mask
+	public.Aliases = grant.Aliases
 	return public
 }
 
@@ -137,12 +138,12 @@ func (g *Server) creation(who caller, request *kestrelv1.AcquireRequest) (record
 	if request.Create == nil {
 		return nil, nil
 	}
-	batch := &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{{Key: request.Key, Value: request.Create.Value, Expiry: request.Create.Expiry}}}
+	batch := &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{{Key: request.Key, Value: request.Create.Value, Expiry: request.Create.Expiry, Aliases: request.Create.Aliases}}}
 	for _, mate := range request.Create.Mates {
-		batch.Mutations = append(batch.Mutations, &kestrelv1.Mutation{Key: mate.Key, Value: mate.Value})
+		batch.Mutations = append(batch.Mutations, &kestrelv1.Mutation{Key: mate.Key, Value: mate.Value, Aliases: mate.Aliases})
 	}
 	for _, m := range batch.Mutations {
-		records = append(records, &wire.Mutation{Key: m.Key, Value: m.Value, Expiry: apiwire.Expiry(request.Create.Expiry)})
+		records = append(records, &wire.Mutation{Key: m.Key, Value: m.Value, Expiry: apiwire.Expiry(request.Create.Expiry), Aliases: apiwire.AliasChange(m.Aliases)})
 	}
 	_, err = g.checkBatch(who, batch)
 	return records, err

@@ -25,6 +25,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/net/aliases"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/invitations"
@@ -89,6 +90,7 @@ type Server struct {
 	reporter *standbys.Reporter
 	reads    *reads.Server
 	inviter  *invitations.Inviter
+	aliases  *aliases.Registrar
 	// named is the neighbours as of the last upkeep. Each change makes a new slice.
 	named atomic.Pointer[[]string]
 	// leaving ends when the node starts to stop.
@@ -116,6 +118,7 @@ func New(config Config) *Server {
 		seats:     budget.NewPool(maxSessions),
 		presented: budget.NewPool(maxPresented),
 		pursuits:  budget.NewPool(maxPursuits),
+		aliases:   &aliases.Registrar{Caller: config.Caller},
 		changed:   sleep.NewSignal(),
 		sessions:  map[uint64]*session{},
 	}

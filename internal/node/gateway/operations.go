@@ -95,8 +95,9 @@ func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, 
 		finish(nil, err)
 	} else if routed != nil {
 		routed.Deadline, routed.Refusal = deadline, held.refusal()
+		return g.afterClaims(routed)
 	}
-	return routed
+	return nil
 }
 
 // home checks that a key is well formed and that the caller may use it.

@@ -130,10 +130,10 @@ func (l *link) noteOverreach(result *wire.Result) {
 func (s *session) grant(grant *wire.Grant) *kestrelv1.Grant {
 	public := &kestrelv1.Grant{
 		Key: grant.Key, Fence: grant.Fence, Value: grant.Value, Version: grant.Version, Bundle: grant.Bundle,
-		Recalled: grant.Recalled, Repeated: grant.Repeated, BundleFollows: grant.BundleFollows, Epoch: grant.Epoch,
+		Recalled: grant.Recalled, Repeated: grant.Repeated, BundleFollows: grant.BundleFollows, Epoch: grant.Epoch, Aliases: grant.Aliases,
 	}
 	if !s.mayHold(grant.Key) {
-		public.Value, public.Version, public.Recalled = nil, 0, true
+		public.Value, public.Version, public.Aliases, public.Recalled = nil, 0, nil, true
 	} else if grant.Acquire != 0 {
 		public.RequestId = grant.Acquire ^ s.who.mask
 	}

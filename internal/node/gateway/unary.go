@@ -30,17 +30,21 @@ func (g *Server) Release(ctx context.Context, request *kestrelv1.ReleaseRequest)
 // Batch implements kestrelv1.OwnershipServer.
 func (g *Server) Batch(ctx context.Context, request *kestrelv1.BatchRequest) (*kestrelv1.BatchResponse, error) {
 	result, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Batch{Batch: request}})
-	return &kestrelv1.BatchResponse{Versions: result.GetVersions()}, err
+	return &kestrelv1.BatchResponse{Versions: result.GetVersions(), AliasLists: result.GetAliasLists()}, err
 }
 
 // Put implements kestrelv1.OwnershipServer.
 func (g *Server) Put(ctx context.Context, request *kestrelv1.PutRequest) (*kestrelv1.PutResponse, error) {
-	put := &kestrelv1.Mutation{Key: request.Key, Fence: request.Fence, Value: request.Value, ExpectedVersion: request.ExpectedVersion, Expiry: request.Expiry}
+	put := &kestrelv1.Mutation{Key: request.Key, Fence: request.Fence, Value: request.Value, ExpectedVersion: request.ExpectedVersion, Expiry: request.Expiry, Aliases: request.Aliases}
 	batch, err := g.Batch(ctx, &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{put}})
 	if err != nil {
 		return nil, err
 	}
-	return &kestrelv1.PutResponse{Version: batch.Versions[0]}, nil
+	response := &kestrelv1.PutResponse{Version: batch.Versions[0]}
+	if len(batch.AliasLists) > 0 {
+		response.Aliases = batch.AliasLists[0].Aliases
+	}
+	return response, nil
 }
 
 // Delete implements kestrelv1.OwnershipServer.

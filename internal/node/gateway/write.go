@@ -60,7 +60,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 		}
 		*mutation = wire.Mutation{
 			Key: m.Key, Fence: m.Fence, Value: m.Value, Delete: m.Delete,
-			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After, Expiry: apiwire.Expiry(m.Expiry),
+			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After, Expiry: apiwire.Expiry(m.Expiry), Aliases: apiwire.AliasChange(m.Aliases),
 			Depends: m.After != 0 && follows != independent, Negotiable: m.After != 0 && follows == negotiable,
 		}
 		w.batch.Mutations = append(w.batch.Mutations, mutation)
@@ -68,11 +68,11 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 	who.signUnder(&w.body, request.RequestId, w.first.Fence)
 	w.body.Retry, w.body.Kind, w.variant.Write = request.Retry, &w.variant, &w.batch
 	w.routed = route.Operation{Body: &w.body, Home: home, Deadline: deadline, LastAttempt: request.LastAttempt, Refusal: t.held.refusal(), Done: w.done}
-	return &w.routed
+	return t.server.afterClaims(&w.routed)
 }
 
 func (w *write) done(_ group.ID, result *wire.Result, err error) {
-	w.result.Versions = result.GetVersions()
+	w.result.Versions, w.result.AliasLists = result.GetVersions(), apiwire.PublicAliasLists(result.GetAliasLists())
 	w.result.Credit = uint32(min(w.routed.Credit, w.server.memory.maxCredit))
 	if beat := w.routed.Beat; beat.Period > 0 {
 		now := time.Now()
@@ -96,6 +96,9 @@ func (g *Server) checkBatch(who caller, request *kestrelv1.BatchRequest) (home s
 		}
 		if err == nil && m.Expiry != nil {
 			err = g.checkExpiry(m)
+		}
+		if err == nil && m.Aliases != nil {
+			err = g.checkAliases(who, request, m)
 		}
 		if err != nil {
 			return "", err

@@ -211,6 +211,7 @@ func publicRecord(r *wire.Record) *kestrelv1.Record {
 	return &kestrelv1.Record{
 		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(), OwnerAddress: r.GetOwnerAddress(), Fence: r.GetFence(),
 		Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(), Expiry: apiwire.PublicExpiry(r.GetExpiry()),
+		Aliases: r.GetAliases(), IsAlias: r.GetIsAlias(),
 	}
 }
 

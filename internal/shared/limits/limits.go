@@ -26,6 +26,8 @@ const (
 	MostCellPlaces = 8 * CellPlaces
 	RevertRecords  = BundleRecords // Records in one step of a revert.
 	LongestExpiry  = 3650 * 24 * time.Hour
+	RecordAliases  = 16   // Aliases of one record, with its numbers.
+	BatchAliases   = 256  // Those that one batch adds, takes and removes.
 	ListRecords    = 1000 // Records in one page of a list.
 	Quotas         = 256  // Of one cluster.
 	MinimumTTL     = 500 * time.Millisecond

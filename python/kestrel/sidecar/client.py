@@ -9,6 +9,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 
+from ..aliases import Aliases, alias_terms
 from ..client import Answer, Census, Change, FeedBatch, Host, Peer, Record, Total, peer_of
 from ..clock import now
 from ..deadline import Deadline
@@ -32,6 +33,7 @@ def _record(fields: Message) -> Record:
     value = b64decode(fields["value"])
     rest = [fields[name] for name in ("version", "owner", "fence", "queue", "bundle", "pool")]
     rest += [fields.get("owner_address", ""), expiry_of(fields)]
+    rest += [fields.get("aliases", []), fields.get("is_alias", False)]
     return Record(fields["key"], value, *rest)
 
 
@@ -63,6 +65,10 @@ class Client:
     def get(self, key: str) -> Record:
         """Read a record linearizably."""
         return _record(self._call("get", key=key))
+
+    def resolve(self, alias: str) -> Record:
+        """Read the record that has an alias, linearizably, or raise NotFound."""
+        return _record(self._call("resolve", key=alias))
 
     def locate(self, key: str) -> Location:
         """Say where a key is stored, whether or not the record exists."""
@@ -128,9 +134,10 @@ class Client:
         *,
         if_version: int | None = None,
         expiry: Expiry | None = None,
+        aliases: Aliases | None = None,
     ) -> int:
         """Save a value under a fence, and return the record's new version."""
-        terms = {"if_version": if_version, **expiry_terms(expiry)}
+        terms = {"if_version": if_version, **expiry_terms(expiry), **alias_terms(aliases)}
         return int(self._call("fenced_put", key=key, value=checked(value), fence=fence, **terms))
 
     def delete(self, key: str, fence: int, *, if_version: int | None = None) -> None:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING, Literal
 
+from ..aliases import Aliases, alias_terms
 from ..errors import Fenced
 from ..expiry import Expiry, expiry_terms
 from .call import Call
@@ -36,6 +37,7 @@ class Mutation:
     value: bytes | None
     if_version: int | None = None
     expiry: Expiry | None = None
+    aliases: Aliases | None = None
 
 
 class Lease:
@@ -46,6 +48,9 @@ class Lease:
         self.fence: int = grant["fence"]
         self.value = b64decode(grant["value"]) if value is None else value
         self.version: int = grant["version"]
+        # The record's, as they were granted or as the last saved change has left them.
+        self.aliases: list[str] = grant.get("aliases", [])
+        self._aliased_version = self.version
         self.bundle: str = grant["bundle"]
         # Whether the record was inherited or handed over, rather than acquired.
         self.pushed: bool = grant["pushed"]
@@ -93,19 +98,33 @@ class Lease:
         """Wait for so long, and return True. Return False as soon as the lease is not held."""
         return self._beliefs.sleep(self, seconds)
 
-    def put(self, value: bytes, *, if_version: int | None = None, expiry: Expiry | None = None) -> int:
+    def put(
+        self,
+        value: bytes,
+        *,
+        if_version: int | None = None,
+        expiry: Expiry | None = None,
+        aliases: Aliases | None = None,
+    ) -> int:
         """Save a value, and return the new version. A lease's writes apply in order, each at most once."""
-        return int(self._session._make(self._put(value, if_version, expiry)))
+        return int(self._session._make(self._put(value, if_version, expiry, aliases)))
 
     def put_async(
-        self, value: bytes, *, if_version: int | None = None, expiry: Expiry | None = None
+        self,
+        value: bytes,
+        *,
+        if_version: int | None = None,
+        expiry: Expiry | None = None,
+        aliases: Aliases | None = None,
     ) -> Future[int]:
         """Like put, but return at once. The future's callbacks must not block, and it cannot be cancelled."""
-        call = self._put(value, if_version, expiry)
+        call = self._put(value, if_version, expiry, aliases)
         self._session._start(call)
         return call.future
 
-    def _put(self, value: bytes, if_version: int | None, expiry: Expiry | None) -> Call:
+    def _put(
+        self, value: bytes, if_version: int | None, expiry: Expiry | None, aliases: Aliases | None
+    ) -> Call:
         value = checked(value)
         request = {
             "call": "put",
@@ -113,13 +132,17 @@ class Lease:
             "value": value,
             "if_version": if_version,
             **expiry_terms(expiry),
+            **alias_terms(aliases),
         }
-        call = Call(request, lambda version: self._saved(value, version))
+        call = Call(request, lambda result: self._saved(value, result))
         call.prepare = partial(self._writes.add, call.future)
         call.future.add_done_callback(self._writes.discard)
         return call
 
-    def _saved(self, value: bytes, version: int) -> int:
+    def _saved(self, value: bytes, result: int | Message) -> int:
+        version: int = result if isinstance(result, int) else result["version"]
+        if not isinstance(result, int) and version > self._aliased_version:
+            self.aliases, self._aliased_version = result["aliases"], version
         if version > self.version:
             self.value, self.version = value, version
         return version

@@ -12,6 +12,7 @@ from functools import partial
 from typing import Any, get_args
 
 from .. import threads
+from ..aliases import Aliases, alias_terms
 from ..client import Host
 from ..errors import Error, Invalid, Refused, Unknown
 from ..expiry import Expiry, expiry_terms
@@ -114,19 +115,34 @@ class Session:
         request = {"call": "acquire", "key": key, "wait": wait, "if_exists": if_exists, "bundle": bundle}
         return self._ask(request, key, timeout)
 
-    def create(self, key: str, value: bytes, *, bundle: str = "", expiry: Expiry | None = None) -> Lease:
+    def create(
+        self,
+        key: str,
+        value: bytes,
+        *,
+        bundle: str = "",
+        expiry: Expiry | None = None,
+        aliases: Aliases | None = None,
+    ) -> Lease:
         """Make a record with a value and take its lease, or raise Exists. After Unknown it may exist."""
         request = {"call": "create", "records": {key: checked(value)}, "bundle": bundle}
-        return self._ask(request | expiry_terms(expiry), key)
+        return self._ask(request | expiry_terms(expiry) | alias_terms(aliases), key)
 
     def create_bundle(
-        self, label: str, values: Mapping[str, bytes], *, expiry: Expiry | None = None
+        self,
+        label: str,
+        values: Mapping[str, bytes],
+        *,
+        expiry: Expiry | None = None,
+        aliases: Mapping[str, Aliases] | None = None,
     ) -> Lease:
         """Create records of one home that move as one, all or none. The rest are the first one's mates."""
         if not label or not values:
             raise Invalid("a bundle needs a label and at least one record")
         records = {key: checked(value) for key, value in values.items()}
-        request = {"call": "create", "records": records, "bundle": label}
+        request: Message = {"call": "create", "records": records, "bundle": label}
+        if aliases:
+            request["aliases_by_key"] = {key: alias_terms(each)["aliases"] for key, each in aliases.items()}
         return self._ask(request | expiry_terms(expiry), next(iter(values)))
 
     def request(self, key: str, *, timeout: float | None = None) -> Lease:
@@ -173,14 +189,15 @@ class Session:
         mutations = [
             {**each.lease._name, "value": value, "delete": value is None, "if_version": each.if_version}
             | expiry_terms(each.expiry)
+            | alias_terms(each.aliases)
             for each, value in zip(batch, values, strict=True)
         ]
 
-        def saved(versions: list[int]) -> list[int]:
-            for each, value, version in zip(batch, values, versions, strict=True):
-                if value is not None:
-                    each.lease._saved(value, version)
-            return versions
+        def saved(results: list[Any]) -> list[int]:
+            return [
+                result if value is None else each.lease._saved(value, result)
+                for each, value, result in zip(batch, values, results, strict=True)
+            ]
 
         deleted = [each.lease for each in batch if each.value is None]
         return list(self._call({"call": "write", "mutations": mutations}, saved, deleted))

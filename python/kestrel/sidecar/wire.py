@@ -19,12 +19,14 @@ _GREETING_SECONDS = 4.0
 _SLACK_SECONDS = 0.5
 _MAX_REQUEST_BYTES = 8 << 20
 _ERRORS: dict[str, type[errors.Error]] = {
+    "alias_taken": errors.AliasTaken,
     "compacted": errors.Compacted,
     "denied": errors.Denied,
     "exists": errors.Exists,
     "fenced": errors.Fenced,
     "held": errors.Held,
     "invalid": errors.Invalid,
+    "no_number": errors.NoNumber,
     "not_found": errors.NotFound,
     "over_quota": errors.OverQuota,
     "refused": errors.Refused,

@@ -1,6 +1,8 @@
 package com.example.kestrel;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Changes how a record is acquired. */
 public final class AcquireOption {
@@ -25,6 +27,16 @@ public final class AcquireOption {
     /** Gives an expiry to the records that are created. */
     public static AcquireOption expiring(Expiry expiry) {
         return new AcquireOption("expiry", expiry);
+    }
+
+    /** Gives aliases and numbers to the one record that is created. */
+    public static AcquireOption aliased(Aliases aliases) {
+        return new AcquireOption("aliases", aliases);
+    }
+
+    /** Gives aliases and numbers to the records of a new bundle, by their keys. */
+    public static AcquireOption aliased(Map<String, Aliases> byKey) {
+        return new AcquireOption("aliases_by_key", new HashMap<>(byKey));
     }
 
     /** Gives up after so long, also in a queue. */

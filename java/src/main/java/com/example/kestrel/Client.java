@@ -38,6 +38,11 @@ public final class Client {
         return Json.GSON.fromJson(call(new Request("get").with("key", key), Reason.REFUSED), Entry.class);
     }
 
+    /** Reads the record that has an alias, linearizably, or fails with {@code NOT_FOUND}. */
+    public Entry resolve(String alias) {
+        return Json.GSON.fromJson(call(new Request("resolve").with("key", alias), Reason.REFUSED), Entry.class);
+    }
+
     /** Says where a key is stored, whether or not the record exists. */
     public Location locate(String key) {
         return Json.GSON.fromJson(call(new Request("locate").with("key", key), Reason.REFUSED), Location.class);
@@ -111,8 +116,13 @@ public final class Client {
 
     /** Is like {@link #put(String, byte[], long)}, but replaces the record's expiry unless that is null. */
     public long put(String key, byte[] value, long fence, Expiry expiry) {
+        return put(key, value, fence, expiry, null);
+    }
+
+    /** Is like {@link #put(String, byte[], long, Expiry)}, but also changes the aliases unless that is null. */
+    public long put(String key, byte[] value, long fence, Expiry expiry, Aliases aliases) {
         Request request = new Request("fenced_put").with("key", key).with("value", value).with("fence", fence);
-        return call(request.with("expiry", expiry), Reason.UNKNOWN).getAsLong();
+        return call(request.with("expiry", expiry).with("aliases", aliases), Reason.UNKNOWN).getAsLong();
     }
 
     /** Removes a record under a fence, and ends its lease. */

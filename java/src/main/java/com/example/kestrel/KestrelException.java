@@ -24,6 +24,10 @@ public final class KestrelException extends RuntimeException {
         DENIED,
         /** A new record, or a larger value, would pass an operator's quota. */
         OVER_QUOTA,
+        /** Another record has an alias, or is itself at the alias's key. */
+        ALIAS_TAKEN,
+        /** A pool of numbers has none that is free. */
+        NO_NUMBER,
         /** A watch or a feed starts before the oldest change that is kept. */
         COMPACTED,
         /** Any other refusal, such as overload, a cell without a majority, or no sidecar. */

@@ -1,6 +1,7 @@
 package com.example.kestrel;
 
 import com.example.kestrel.KestrelException.Reason;
+import com.google.gson.JsonElement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,11 @@ public final class Lease {
 
     record Grant(
             String key, long fence, byte[] value, long version, String bundle, boolean pushed, boolean doubt,
-            Reserved reserved) {}
+            Reserved reserved, List<String> aliases) {}
 
     private record Saved(byte[] value, long version) {}
+
+    private record Aliased(List<String> aliases, long version) {}
 
     final Name name;
     /** What a handoff takes: the bundle, or else only this lease. */
@@ -35,6 +38,8 @@ public final class Lease {
     private final Reserved reserved;
     private final Set<CompletableFuture<Long>> writes = ConcurrentHashMap.newKeySet();
     private volatile Saved saved;
+    /** Null if the record has had no alias under this lease. */
+    private volatile Aliased aliased;
 
     Lease(Session session, Grant grant, byte[] value) {
         this.session = session;
@@ -43,6 +48,7 @@ public final class Lease {
         pushed = grant.pushed;
         reserved = grant.reserved;
         saved = new Saved(value, grant.version);
+        aliased = grant.aliases == null ? null : new Aliased(grant.aliases, grant.version);
         lot = bundle.isEmpty() ? this : List.of(grant.key.substring(0, grant.key.indexOf('/')), bundle);
         state.unconfirmed = grant.doubt;
     }
@@ -80,6 +86,11 @@ public final class Lease {
     /** Returns the version of {@link #value}. */
     public long version() {
         return saved.version;
+    }
+
+    /** Returns the record's aliases, as they were granted or as the lease's last acknowledged change left them. */
+    public List<String> aliases() {
+        return aliased == null ? List.of() : List.copyOf(aliased.aliases);
     }
 
     /** Says whether the controller may act now. It reads the clock, so it is right straight after a pause. */
@@ -123,19 +134,29 @@ public final class Lease {
         return session.await(() -> putAsync(value, expiry));
     }
 
+    /** Saves a value, and changes the record's aliases in the same step. */
+    public long put(byte[] value, Aliases aliases) {
+        return session.await(() -> putAsync(value, aliases));
+    }
+
     /** Starts a {@link #put(byte[])}. The future's dependent stages must not block, unless they are async. */
     public CompletableFuture<Long> putAsync(byte[] value) {
-        return startPut(value.clone(), null, null);
+        return startPut(value.clone(), null, null, null);
     }
 
     /** Starts a {@link #put(byte[], long)}. */
     public CompletableFuture<Long> putAsync(byte[] value, long ifVersion) {
-        return startPut(value.clone(), ifVersion, null);
+        return startPut(value.clone(), ifVersion, null, null);
     }
 
     /** Starts a {@link #put(byte[], Expiry)}. */
     public CompletableFuture<Long> putAsync(byte[] value, Expiry expiry) {
-        return startPut(value.clone(), null, expiry);
+        return startPut(value.clone(), null, expiry, null);
+    }
+
+    /** Starts a {@link #put(byte[], Aliases)}. */
+    public CompletableFuture<Long> putAsync(byte[] value, Aliases aliases) {
+        return startPut(value.clone(), null, null, aliases);
     }
 
     /** Removes the record and ends the lease. If that is refused, the lease goes on. */
@@ -169,10 +190,10 @@ public final class Lease {
         return name.key + " under fence " + name.fence;
     }
 
-    private CompletableFuture<Long> startPut(byte[] value, Long ifVersion, Expiry expiry) {
+    private CompletableFuture<Long> startPut(byte[] value, Long ifVersion, Expiry expiry, Aliases aliases) {
         Request request = new Request("put").about(this).with("value", value).with("if_version", ifVersion)
-                .with("expiry", expiry);
-        CompletableFuture<Long> write = session.start(request, version -> save(value, version.getAsLong()), List.of());
+                .with("expiry", expiry).with("aliases", aliases);
+        CompletableFuture<Long> write = session.start(request, result -> save(value, result), List.of());
         writes.add(write);
         write.whenComplete((version, error) -> writes.remove(write));
         // The caller may cancel or complete its own future, which must not hide the outcome from the lease.
@@ -180,7 +201,12 @@ public final class Lease {
     }
 
     /** Only the reading thread calls this. */
-    long save(byte[] value, long version) {
+    long save(byte[] value, JsonElement result) {
+        Aliased changed = result.isJsonObject() ? Json.GSON.fromJson(result, Aliased.class) : null;
+        long version = changed == null ? result.getAsLong() : changed.version;
+        if (changed != null && (aliased == null || version > aliased.version)) {
+            aliased = changed;
+        }
         if (version > saved.version) {
             saved = new Saved(value, version);
         }

@@ -272,12 +272,11 @@ public final class Session implements AutoCloseable {
     }
 
     private static long[] saved(List<Mutation> batch, JsonElement result) {
-        long[] versions = Json.GSON.fromJson(result, long[].class);
+        long[] versions = new long[batch.size()];
         for (int i = 0; i < versions.length; i++) {
             Mutation mutation = batch.get(i);
-            if (mutation.value != null) {
-                mutation.lease.save(mutation.value, versions[i]);
-            }
+            JsonElement each = result.getAsJsonArray().get(i);
+            versions[i] = mutation.value == null ? each.getAsLong() : mutation.lease.save(mutation.value, each);
         }
         return versions;
     }
@@ -287,7 +286,7 @@ public final class Session implements AutoCloseable {
      * 200 classes in a standby's first failover, which takes 50 ms of an idle core.
      */
     private void warmUp() {
-        var grant = new Lease.Grant("home/sample", 1, new byte[1], 1, "", true, false, null);
+        var grant = new Lease.Grant("home/sample", 1, new byte[1], 1, "", true, false, null, null);
         List<Lease> sample = leasesOf(Json.GSON.toJsonTree(List.of(grant)));
         var unused = new Beliefs(new Controller("sample"), lease -> { });
         unused.setDeadline(Long.MAX_VALUE);

@@ -105,6 +105,29 @@ final class ControllerTest {
     }
 
     @Test
+    void aliasesAndNumbersFollowTheirRecord() {
+        Numbers pool = new Numbers(key + "/ip/", 7, 7);
+        String mate = key + "/mate";
+        Aliases wanted = Aliases.adding(key + "/guti").andTaking(pool);
+        Session session = open(controller("a"));
+        var values = Map.of(key, VALUE, mate, VALUE);
+        var pair = session.createBundle("pair", values, AcquireOption.aliased(Map.of(mate, wanted)));
+        assertEquals(7, pool.among(pair.get(1).aliases()).orElseThrow());
+        assertEquals(mate, client.resolve(pool.alias(7)).key());
+        assertTrue(client.get(key + "/guti").isAlias());
+        assertFails(Reason.NO_NUMBER, () -> pair.get(0).put(VALUE, Aliases.taking(pool)));
+        assertFails(Reason.ALIAS_TAKEN, () -> session.create(key + "/rival", VALUE, AcquireOption.aliased(wanted)));
+        assertEquals(2, pair.get(1).put(VALUE, Aliases.removing(key + "/guti")));
+        assertEquals(List.of(pool.alias(7)), pair.get(1).aliases());
+        assertFails(Reason.NOT_FOUND, () -> client.resolve(key + "/guti"));
+        Mutation taking = Mutation.put(pair.get(0), VALUE).aliasing(Aliases.adding(key + "/guti"));
+        assertEquals(3, session.write(taking, Mutation.delete(pair.get(1)))[1]);
+        assertEquals(List.of(key + "/guti"), pair.get(0).aliases());
+        client.put(key, VALUE, pair.get(0).fence(), null, Aliases.adding(pool.alias(7)));
+        assertEquals(List.of(key + "/guti", pool.alias(7)), client.resolve(key + "/guti").aliases());
+    }
+
+    @Test
     void writesReadsAndWatches() {
         var changes = client.watch(key);
         Lease lease = open(controller("a")).create(key, VALUE);
