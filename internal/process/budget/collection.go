@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // For putOffFor the heap may grow putOffFactor times as much as usual between collections. The limit of LimitHeap still holds.
@@ -33,20 +35,36 @@ func PutOffCollection() {
 	}
 }
 
-// GovernCollection heeds PutOffCollection until ctx ends, for at most half of the time. A node calls it once.
+// GovernCollection sets the heap's room until ctx ends. It heeds PutOffCollection for at most half of the time. A node calls it once.
 func GovernCollection(ctx context.Context) {
-	for {
+	usual := debug.SetGCPercent(-1)
+	debug.SetGCPercent(usual)
+	var room headroom
+	var freedAt time.Time
+	for percent := 100; ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-time.After(sleep.ToBeat(headroomPeriod)):
+			before := percent
+			percent = room.percent(heapBytes("/gc/heap/live:bytes"), heapBytes("/gc/heap/allocs:bytes"))
+			if percent == before || usual <= 0 {
+				continue
+			}
+			debug.SetGCPercent(usual * percent / 100)
+			// The runtime would take minutes to give the pages back.
+			if percent < before && time.Since(freedAt) > freeRest {
+				freedAt = time.Now()
+				go debug.FreeOSMemory()
+			}
 		case <-failoverNear:
+			debug.SetGCPercent(usual * putOffFactor)
+			began := time.Now()
+			awaitEndOfBurst(began)
+			percent = 100
+			debug.SetGCPercent(usual)
+			time.Sleep(time.Since(began))
 		}
-		usual := debug.SetGCPercent(-1)
-		debug.SetGCPercent(usual * putOffFactor)
-		began := time.Now()
-		awaitEndOfBurst(began)
-		debug.SetGCPercent(usual)
-		time.Sleep(time.Since(began))
 	}
 }
 
