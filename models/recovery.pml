@@ -29,7 +29,12 @@
  * With MAPS, one disk is faulty at a time. A wiped site is whole again once it has the maps, which
  * name the end of the change. It then pledges to no log that is behind that.
  *
- * Promises: a term has one leader, and every later leader holds each committed entry.
+ * A site in WITNESS begins as a full voter, and may become a witness at any time: see internal/core/replica/witness.go. Its log
+ * then stands for its position. It takes a leader's only once most full voters have that. A witness that is to be a full voter again
+ * comes back as another site.
+ *
+ * Promises: a term has one leader, and every later leader holds each committed entry. With a witness, each commit is on three full
+ * disks, and most full voters have a log that the witness can vote for, unless theirs is damaged.
  *
  * BROKEN 1: a site keeps its identity through a reboot.
  * BROKEN 2: a bare majority wins a recovery election.
@@ -51,6 +56,11 @@
  * BROKEN 18: a recovery election names a run although too few sites answer.
  * BROKEN 19: four of six voters win a recovery election, if they have state.
  * BROKEN 20: a site counts only the old voters until it has applied the end of their change, as if there were no joint membership.
+ * BROKEN 21: a witness stands, as if it had turned full without a copy.
+ * BROKEN 22: a witness notes whatever its leader has.
+ * BROKEN 23: a full voter becomes a witness with whatever its log has.
+ * BROKEN 24: a witness pledges to a log that is behind its position.
+ * BROKEN 25: a witness stays when a full voter is benched, so five voters have one. Only the sets of voters differ.
  */
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1) + ((set) >> 6 & 1))
 #ifndef RESEATED
@@ -83,6 +93,9 @@
 #ifndef MAPS
 #define MAPS 0
 #endif
+#ifndef WITNESS
+#define WITNESS 0
+#endif
 #define ME (1 << self)
 
 mtype = { follower, candidate, inRecoveryElection, leader };
@@ -98,6 +111,9 @@ mtype = { follower, candidate, inRecoveryElection, leader };
 #define NEW (view[self] < 1 + (BROKEN == 20) -> FIRST : SECOND)
 #define MOST(set, voters) (COUNT((set) & (voters)) > COUNT(voters) / 2)
 #define MAJORITY(set) (MOST(set, OLD) && MOST(set, NEW))
+#define MOST_FULL(set, voters) MOST(set, (voters) & ~WITNESS)
+#define BACKED(from) (BROKEN == 22 || BROKEN == 25 || MOST_FULL(support[from], (view[from] < 2 -> FIRST : SECOND)) && \
+	MOST_FULL(support[from], (view[from] < 1 -> FIRST : SECOND)))
 
 /* On disk. */
 byte term[N] = 1, floor[N];
@@ -105,6 +121,7 @@ LOG log[N] = 1;
 byte view[N]; /* How many steps of the change it has applied, if it may lead. */
 bool voted[N] = true, seated[N] = true;
 bool kept[N]; /* It could vote when it pledged, and its log is still below its floor. */
+byte bare;    /* Whose disk is a witness's. */
 
 /* In memory. */
 mtype role[N] = follower;
@@ -118,6 +135,7 @@ byte reborn[N];    /* Who has rebooted since a recovery election began. */
 
 byte imageTerm = 1, imageFloor, imageView;
 LOG imageLog = 1;
+bool imageBare;
 
 mtype = { unmoved, moved, returned, over };
 mtype machine = unmoved;
@@ -155,7 +173,7 @@ inline check() {
 }
 
 inline lead() {
-	assert(leaderLog[term[self]] == 0);
+	assert(leaderLog[term[self]] == 0 && !(bare & ME));
 	voids = voids | names & ME;
 	role[self] = leader; support[self] = ME; withState[self] = 0; withProof[self] = 0; late[self] = 0; seated[self] = true; voted[self] = true;
 	log[self] = log[self] | 1 << ENTRY(term[self]); kept[self] = false; quoted[self] = 0; reborn[self] = 0;
@@ -182,7 +200,7 @@ inline reboot() {
 
 #define ALONE ((mapless & ~ME) == 0)
 
-inline forget() { reboot(); voids = voids & ~ME; maps[self] = 0; mapless = mapless | (MAPS -> ME : 0) }
+inline forget() { reboot(); bare = bare & ~ME; voids = voids & ~ME; maps[self] = 0; mapless = mapless | (MAPS -> ME : 0) }
 
 inline stand(as) {
 	adopt(term[self] + 1); role[self] = as;
@@ -230,11 +248,12 @@ inline hear(from) {
 			:: !voted[self] && log[from] >= log[self] -> voted[self] = true; tell(from); support[from] = support[from] | ME
 			:: else
 			fi
-		:: role[from] == inRecoveryElection && term[from] > term[self] && log[from] >= log[self] && (log[from] >= maps[self] || BROKEN == 14) ->
+		:: role[from] == inRecoveryElection && term[from] > term[self] && (log[from] >= log[self] || bare & ME && BROKEN == 24) && (log[from] >= maps[self] || BROKEN == 14) ->
 			adopt(term[from]); pledge(from)
 		:: role[from] == leader && invited[from] & ME && floor[self] == term[from] ->
 			seated[self] = true; invited[from] = invited[from] & ~ME
-		:: role[from] == leader && !(invited[from] & ME && floor[self] == term[from]) ->
+		:: role[from] == leader && !(invited[from] & ME && floor[self] == term[from]) && bare & ME && !BACKED(from) -> adopt(term[from])
+		:: role[from] == leader && !(invited[from] & ME && floor[self] == term[from]) && (!(bare & ME) || BACKED(from)) ->
 			adopt(term[from]); stepDown();
 			log[self] = log[from]; kept[self] = false;
 			voids = voids | (log[self] & naming -> ME : 0);
@@ -244,6 +263,19 @@ inline hear(from) {
 		:: else
 		fi
 	}
+}
+
+/* Its log must be committed, or be that of a leader whom most full voters have acknowledged. */
+inline becomeWitness() {
+	bound = (log[self] & ~committed) <= 1 || BROKEN == 23;
+	for (i : 0 .. N - 1) { bound = bound || role[i] == leader && log[i] == log[self] && BACKED(i) }
+	bare = bare | (bound -> ME : 0)
+}
+
+inline checkWitness() {
+	bound = ROLLED | WIPED | PARKED;
+	for (i : 0 .. N - 1) { bound = bound | (log[i] >= log[self] -> 1 << i : 0) }
+	assert(MOST_FULL(bound, (STEPS(changed) < 2 -> FIRST : SECOND)))
 }
 
 #define ALL_ANSWER(voters) (((support[self] & (voters)) == (voters) || BROKEN == 2) && 2 * COUNT(withState[self] & (voters)) >= COUNT(voters))
@@ -256,7 +288,7 @@ inline hear(from) {
 #define PRESENT (FIRST & ~ABSENT)
 #define RECOVERS(proven) (ABSENT == 0 || MOST(PRESENT, FIRST) && 2 * COUNT(proven) >= N)
 #define STILL_PROVEN (PRESENT & ~((voids | names) & PRESENT -> PARKED : 0))
-#define MAY_STAND (STANDS & ME && ((OLD | NEW) & ME) && term[self] < TERMS)
+#define MAY_STAND (STANDS & ME && ((OLD | NEW) & ME) && term[self] < TERMS && (!(bare & ME) || BROKEN == 21))
 
 proctype site(byte self) {
 end:	do
@@ -265,6 +297,7 @@ end:	do
 	:: d_step { MAY_STAND && log[self] > 0 && !(PARKED & ME && machine == moved) -> stand(inRecoveryElection); pledge(self) }
 	:: d_step { role[self] == inRecoveryElection && ENOUGH -> lead(); invited[self] = invited[self] & ~ME }
 	:: d_step { role[self] == leader && MAJORITY(support[self]) ->
+		assert(WITNESS == 0 || COUNT(support[self] & ~WITNESS) >= 3);
 		committed = committed | log[self] >> ENTRY(term[self]) << ENTRY(term[self]);
 		changed = changed | log[self] & (CHANGES(1) | CHANGES(2)); swapped = swapped | log[self] & swaps; check() }
 #if RESEATED
@@ -292,6 +325,10 @@ end:	do
 	:: d_step { BROKEN == 16 && machine == moved && !(PARKED & ME) -> voids = voids | ME }
 	:: d_step { machine == returned -> assert(MOST(STILL_PROVEN, FIRST) || RECOVERS(STILL_PROVEN)) }
 #endif
+#if WITNESS
+	:: d_step { WITNESS & ME && !(bare & ME) && role[self] == follower && log[self] > 0 -> becomeWitness() }
+	:: d_step { bare & ME && BROKEN != 25 -> checkWitness() }
+#endif
 #if MAPS
 	:: d_step { mapless & WIPED & ME -> mapless = mapless & ~ME; maps[self] = changed }
 #endif
@@ -305,9 +342,9 @@ end:	do
 	:: hear(4)
 #endif
 	:: d_step { REBOOTS & ME -> reboot() }
-	:: d_step { N < 5 && ROLLED == ME -> imageTerm = term[self]; imageLog = log[self]; imageFloor = floor[self]; imageView = view[self] }
+	:: d_step { (N < 5 || WITNESS & ME) && ROLLED == ME -> imageBare = bare >> self & 1; imageTerm = term[self]; imageLog = log[self]; imageFloor = floor[self]; imageView = view[self] }
 	:: d_step { ROLLED & ME && (!LATE || STEPS(changed) == 2) && ALONE ->
-		forget(); term[self] = imageTerm; log[self] = imageLog; floor[self] = imageFloor; view[self] = imageView }
+		forget(); term[self] = imageTerm; log[self] = imageLog; floor[self] = imageFloor; view[self] = imageView; bare = bare | imageBare << self }
 	:: d_step { WIPED & ME && (!MAPS || STEPS(changed) == 2) && ALONE -> forget(); term[self] = 0; log[self] = 0; floor[self] = 0; view[self] = 0 }
 	od
 }

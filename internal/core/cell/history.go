@@ -14,6 +14,10 @@ func (c *Cell) explain(expiries []*wire.SessionRound) {
 	}
 	silent, heard := map[string]uint32{}, map[string]bool{c.Geography.RegionOf(c.Site): true}
 	for _, peer := range c.Replica.Status().Peers {
+		if peer.Witness {
+			// Its silence shows late.
+			continue
+		}
 		if region := c.Geography.RegionOf(peer.Site); peer.SilentMs < uint64(c.Scaled(voterGoneAfter).Milliseconds()) {
 			heard[region] = true
 		} else {

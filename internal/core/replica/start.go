@@ -158,7 +158,8 @@ func (r *Replica) load() error {
 	} else if err := r.log.ApplySnapshot(raftSnapshot(checkpoint)); err != nil {
 		return fmt.Errorf("load the checkpoint: %w", err)
 	}
-	if r.table.saved = checkpoint; checkpoint.Witness {
+	r.table.saved = checkpoint
+	if r.detector.SetWitness(checkpoint.Witness); checkpoint.Witness {
 		r.log.Note(r.identity.NotedTerm, r.identity.NotedIndex)
 	}
 	// The disk learns the state's size, and can drop what a snapshot replaced, with the next checkpoint.

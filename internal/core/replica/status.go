@@ -58,7 +58,7 @@ func (r *Replica) Voters() ([]string, uint64) { return r.membership.FullSites, r
 // AllVoters includes any witness.
 func (r *Replica) AllVoters() []string { return r.membership.VoterSites }
 
-// VotersHeard yields, for each voter, for how long no heartbeat has passed one way or the other.
+// VotersHeard yields, for each full voter, for how long no heartbeat has passed one way or the other.
 func (r *Replica) VotersHeard(yield func(site string, ago time.Duration) bool) {
 	r.detector.VotersHeard(yield)
 }

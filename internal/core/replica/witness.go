@@ -28,7 +28,7 @@ func (r *Replica) Witness() bool { return r.table.saved.Witness }
 // advanceWitness is Advance for a witness.
 func (r *Replica) advanceWitness() time.Duration {
 	r.drain()
-	if r.tickDue() {
+	if r.now >= r.lastTick+r.Scaled(witnessTick) {
 		r.tickWitness()
 	}
 	if r.Forked() {
@@ -37,7 +37,7 @@ func (r *Replica) advanceWitness() time.Duration {
 	r.notePosition()
 	r.announceLeader()
 	r.fit()
-	return min(r.flush(), r.nextTick())
+	return min(r.flush(), r.lastTick+r.Scaled(witnessTick))
 }
 
 func (r *Replica) tickWitness() {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica/detector"
 	"example.com/kestrel/internal/core/replica/members"
 	"example.com/kestrel/internal/wire"
 )
@@ -52,6 +53,19 @@ func (r *Replica) urgesWitness() bool { return r.now < r.steering.urgesWitnessUn
 // needsWitnessOf reports whether a leader wants a peer to do its part.
 func (r *Replica) needsWitnessOf(p *peer) bool {
 	return r.role == raft.StateLeader && (r.urgesWitness() || r.steering.countsOnWitness && !p.spare)
+}
+
+// letsWitnessRest reports whether a peer is a witness that its leader has no use for, since all full voters are on time.
+func (r *Replica) letsWitnessRest(p *peer) bool {
+	if !p.Heartbeat.Witness || r.role != raft.StateLeader || r.witnessIsNeeded() || r.resigned || r.gaveWay() {
+		return false
+	}
+	late := func(site string) bool {
+		voter := r.peer(site)
+		return voter != nil && (!r.sound(r.membership.Seat(site), site) || r.now-voter.HeardAt > r.Scaled(detector.TwoMissedAfter))
+	}
+	current := p.Heartbeat.LastTerm == r.identity.Term && r.membership.Votes(p.Heartbeat.Replica)
+	return current && p.SoundFor() > detector.RestPeriod && !slices.ContainsFunc(r.membership.FullSites, late)
 }
 
 // planWitness takes the followers that keep up, nearest first, of which so many are needed. It puts a witness last unless that

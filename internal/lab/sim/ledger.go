@@ -50,6 +50,8 @@ type ledger struct {
 	benched, toBeBenched int
 	// keysCopied counts those that each site has sent in copies of the state.
 	keysCopied map[string]int
+	// messages counts those that each site has sent to a replica, or been sent by one.
+	messages map[string]int
 }
 
 // A change of voters counts as no longer than this. Beyond it, faults have held the change up.
@@ -94,7 +96,7 @@ func (t *ledgerTable) Delete(key string) {
 func (w *world) newLedger(cell int) *ledger {
 	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, membership: &wire.Membership{}, calledAt: permit.Never}
 	l.table.values, l.sentAt = map[string][]byte{}, map[position]time.Duration{}
-	l.keysCopied, l.witnessed = map[string]int{}, map[*site]position{}
+	l.keysCopied, l.messages, l.witnessed = map[string]int{}, map[string]int{}, map[*site]position{}
 	if w.directories {
 		l.machine, l.atlas = directory.NewMachine(cellID(cell)), newAtlas(cell)
 	} else {
@@ -116,7 +118,9 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 	l.holders[position{entry.GetTerm(), entry.GetIndex()}] |= 1 << s.number
 }
 
-func (l *ledger) noteSent(from string, envelope *wire.Envelope) {
+func (l *ledger) noteSent(from, to string, envelope *wire.Envelope) {
+	l.messages[from]++
+	l.messages[to]++
 	if chunk := envelope.SnapshotChunk; chunk != nil {
 		l.keysCopied[from] += len(chunk.Keys)
 	}

@@ -186,7 +186,7 @@ func (s *site) toMember(p packet) {
 
 // Send implements replica.Network.
 func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
-	s.w.ledgers[cellOf(envelope.Group)].noteSent(s.name, envelope)
+	s.w.ledgers[cellOf(envelope.Group)].noteSent(s.name, to, envelope)
 	s.w.tellMessage(s, to, envelope)
 	if far := s.w.byName[to]; far != nil && far.bulkRate > 0 && path == replica.PathBulk {
 		encoded := wire.Encode(envelope)

@@ -76,17 +76,19 @@ func TestAWitnessStepsInWithinARoundTripWhenTheNearRegionIsLost(t *testing.T) {
 	}
 }
 
-func TestAWitnessHasNoStateAndSavesNothingOfTheCalm(t *testing.T) {
+func TestAWitnessKeepsNothingAndHearsLittleOfTheCalm(t *testing.T) {
 	withSix(t, 1, func(s scene, _ *controller) {
 		s.network.roundTrips[0][2], s.network.roundTrips[2][0] = 300*time.Millisecond, 300*time.Millisecond
 		s.runFor(2 * time.Second)
 		witness := s.byName["C2"].members[0]
-		noted, last := witness.core.LastIndex(), s.cell.last()
+		noted, last, messages := witness.core.LastIndex(), s.cell.last(), s.cell.messages["C2"]
 		stop := s.writeOn()
 		s.runFor(10 * time.Second)
 		stop()
 		require.Greater(t, s.cell.last(), last+100)
 		require.Equal(t, noted, witness.core.LastIndex())
+		// That is one exchange with each full voter in 1.8 s.
+		require.LessOrEqual(t, s.cell.messages["C2"]-messages, 5*2*6)
 		require.Empty(t, witness.disk.log)
 		require.Empty(t, witness.disk.generation(witness.disk.identity.Generation).values)
 	})

@@ -25,8 +25,10 @@ type Detector struct {
 	shortTTL time.Duration
 	strain   strain.Reading
 	// leads says that the replica is Raft's leader, with or without a majority.
-	leads  bool
-	voters []string
+	leads bool
+	// witness says that it is one, and so is seldom sent heartbeats.
+	witness bool
+	voters  []string
 	// unheard has a bit for each of the last ticks of its lead at which it lacked a majority.
 	unheard uint32
 
@@ -55,6 +57,9 @@ func (d *Detector) SetLeads(leads bool) {
 		d.unheard = 0
 	}
 }
+
+// SetWitness says whether the replica is one.
+func (d *Detector) SetWitness(witness bool) { d.witness = witness }
 
 // SetVoters gives the sites with a vote. Each but the detector's own must have been added.
 func (d *Detector) SetVoters(sites []string) { d.voters = sites }

@@ -6,7 +6,7 @@
 // # Guarantees
 //
 // A peer that has stopped ceases to be heard: after [HeardFor], or [RestPeriod] later if it rested under a working
-// leader, or after [SuspectAfter] and the [Detector.OwnDelay] between a leader and a follower of which either is starved.
+// leader or either is a witness, or after [SuspectAfter] and the [Detector.OwnDelay] between a leader and a follower of which either is starved.
 //
 // A peer whose heartbeats arrive stays heard, though two in a row are lost.
 //

@@ -80,7 +80,7 @@ func (p *Peer) Describe(heartbeat *wire.Heartbeat) {
 	heartbeat.Number = p.loss.sent
 	heartbeat.Gaps = p.loss.gaps()
 	heartbeat.HearsYou = p.Heard()
-	heartbeat.Content = d.Content()
+	heartbeat.Content = d.Content() || d.witness
 	heartbeat.Starved = d.strain.Starved
 	heartbeat.DiskMs = Milliseconds(d.DiskTime())
 	heartbeat.SentMs = uint64(d.now.Milliseconds())
@@ -98,9 +98,14 @@ func (p *Peer) Describe(heartbeat *wire.Heartbeat) {
 
 // Heard takes a resting peer to be there for as long as the leader is. Between a leader and a follower of which either is
 // starved, heartbeats are sent or read late. Neither then gives up on the other sooner than the leader would be replaced.
+//
+// A witness may always be resting. To miss it late costs nothing, since no leader can be elected without most full voters.
 func (p *Peer) Heard() bool {
 	d := p.detector
 	silence := d.now - p.HeardAt
+	if (d.witness || p.Heartbeat.Witness) && silence < d.Scaled(HeardFor)+RestPeriod {
+		return true
+	}
 	starved := d.strain.Starved || p.Heartbeat.Starved
 	if starved && (d.leads || p.Site == d.leader.site) {
 		return silence < d.Scaled(SuspectAfter)+max(starvedPatience, d.OwnDelay())
@@ -152,11 +157,14 @@ func (d *Detector) MoreMissed(site string) (more int) {
 	return more
 }
 
-// VotersHeard yields, for each voter, for how long no heartbeat has passed one way or the other.
+// VotersHeard yields, for each voter but a witness, for how long no heartbeat has passed one way or the other.
 func (d *Detector) VotersHeard(yield func(site string, ago time.Duration) bool) {
 	for _, site := range d.voters {
 		ago := time.Duration(0)
 		if p := d.peer(site); p != nil {
+			if p.Heartbeat.Witness {
+				continue
+			}
 			ago = d.now - p.HeardAt
 			if !p.Heartbeat.HearsYou {
 				ago = max(ago, p.HeardAt-p.exchangedAt+d.Scaled(HeardFor))
