@@ -137,6 +137,7 @@ func (c *Caller) place(op *Operation) *groupState {
 	}
 	g := c.group(op.cell)
 	c.noteOffer(g, op)
+	c.seekEscort(g, op)
 	g.queue.push(op)
 	c.gather(g, op)
 	g.stream.expireBy(op.Deadline)

@@ -78,6 +78,7 @@ func (v *voter) way() string { return cmp.Or(v.via, v.door) }
 // groupState is the caller's view of one group, and what waits for it.
 type groupState struct {
 	arrears
+	escort    escort
 	traffic   traffic
 	embargoed deque.Deque[embargoedReply]
 	id        group.ID
@@ -157,6 +158,7 @@ func (c *Caller) refreshVoters(g *groupState) {
 			if site != c.Site {
 				v.lot = 1 + time.Duration(c.Random.IntN(1000))
 			}
+			c.escortTo(g, v)
 		}
 		if v.rank = v.roundTrip + v.lot; site != g.leader && !slices.Contains(known.Voters, site) {
 			v.rank += time.Hour
@@ -223,6 +225,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 		}
 	}
 	wasUsable, wasUnfit, wasWay := v.usable(now), v.unfit, v.way()
+	c.noteEscorted(g, v, via, reply)
 	if v.heardAt = now; via == "" {
 		v.door = ""
 	}

@@ -173,6 +173,9 @@ func (r *router) Hub(id group.ID) string {
 	return neighbours[cellOf(uint64(id))%len(neighbours)]
 }
 
+// Escort implements stream.Surroundings. The simulated regions are too small to have any.
+func (*router) Escort() string { return "" }
+
 func (r *router) dial(to string) {
 	if other := r.site.w.byName[to]; other != nil && r.site.w.network.linked(r.site, other) {
 		if !r.Connected(to) {

@@ -11,6 +11,9 @@ import (
 // doorUsers is how many sites of one region may have the same door. The rest have none there.
 const doorUsers = 8
 
+// escortUsers is how many have the same escort. Of 1,000 sites that ask a cell for records, 32 then shake hands with it.
+const escortUsers = 32
+
 // Door returns the site of another's region to which this node keeps a connection, or empty. A
 // message that goes through it waits for a handshake inside that region, and not for one across
 // the world.
@@ -33,7 +36,19 @@ func (c *Caller) doorIn(fleet *topology.Topology, region topology.Region) string
 	return region.Sites[place%len(region.Sites)].Name
 }
 
-// KeepDoors holds the connections to the node's doors open, or lets them close.
+// Escort is the last of the escortUsers sites in a row that this one belongs to. A small region has none, and nor has an escort.
+func (p ports) Escort() string {
+	fleet := p.config.Topology()
+	region, _ := fleet.Region(fleet.RegionOf(p.config.Site))
+	own := p.Place()
+	place := min(own-own%escortUsers+escortUsers, len(region.Sites)) - 1
+	if len(region.Sites) < escortUsers || place == own {
+		return ""
+	}
+	return region.Sites[place].Name
+}
+
+// KeepDoors holds the connections to the node's doors and its escort open, or lets them close.
 func (c *Caller) KeepDoors(keep bool) {
 	var doors []string
 	fleet := c.config.Topology()
@@ -41,6 +56,9 @@ func (c *Caller) KeepDoors(keep bool) {
 		if door := c.doorIn(fleet, region); keep && door != "" {
 			doors = append(doors, door)
 		}
+	}
+	if escort := (ports{c}).Escort(); keep && escort != "" {
+		doors = append(doors, escort)
 	}
 	c.config.Network.Keep("doors", transport.LaneRequest, doors)
 }
@@ -51,4 +69,10 @@ func (c *Caller) Introduce(id group.ID, seen Sighting) {
 	if voters, _ := c.config.Table.Voters(id); len(voters) > 0 {
 		c.with(func() { c.core.Introduce(id, seen, c.Door) })
 	}
+}
+
+// Escorted reports whether the node should make no connection to a cell's voters yet, since they have a failover to do.
+func (c *Caller) Escorted(cell group.ID) (escorted bool) {
+	c.with(func() { escorted = c.core.Escorted(cell) })
+	return escorted
 }

@@ -53,6 +53,9 @@ func (g *Server) keepConnections(sessions []*session, kept []string) []string {
 	}
 	var sites, successors []string
 	for cell := range cells {
+		if g.config.Caller.Escorted(cell) {
+			continue
+		}
 		voters, _ := table.Voters(cell)
 		leads, succeeds := placement.Succession(fleet, voters)
 		first := slices.IndexFunc(voters, func(site string) bool { return fleet.RegionOf(site) == here })
