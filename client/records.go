@@ -104,13 +104,21 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 
 // Locate names the cell that stores a key, whether or not the record exists.
 func (c *Client) Locate(ctx context.Context, key string) (Location, error) {
-	if err := checkKey(key); err != nil {
-		return Location{}, err
+	response, err := c.locate(ctx, &kestrelv1.LocateRequest{Key: key})
+	return locationOf(response), err
+}
+
+func (c *Client) locate(ctx context.Context, request *kestrelv1.LocateRequest) (*kestrelv1.LocateResponse, error) {
+	if err := checkKey(request.Key); err != nil {
+		return nil, err
 	}
-	return read(ctx, c, func(ctx context.Context, api kestrelv1.OwnershipClient) (Location, error) {
-		response, err := api.Locate(ctx, &kestrelv1.LocateRequest{Key: key})
-		return Location{Cell: response.GetCell(), Leader: response.GetLeader(), Voters: response.GetVoters(), Realm: response.GetRealm()}, err
+	return read(ctx, c, func(ctx context.Context, api kestrelv1.OwnershipClient) (*kestrelv1.LocateResponse, error) {
+		return api.Locate(ctx, request)
 	})
+}
+
+func locationOf(response *kestrelv1.LocateResponse) Location {
+	return Location{Cell: response.GetCell(), Leader: response.GetLeader(), Voters: response.GetVoters(), Realm: response.GetRealm()}
 }
 
 // List yields records in key order, and ends after an error. It reads them in pages, each with its

@@ -186,6 +186,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 
 ## Operating a fleet
 
+- [Explaining a write](explaining-writes.md): `locate --explain`, and each cell's load.
 - [Rolling upgrades](rolling-upgrades.md): one format that an operator turns on.
 - [Old formats](old-formats.md): why a cell must still apply the entries of three releases.
 - [Evacuating a region](evacuation.md): moving each record once.

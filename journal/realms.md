@@ -42,6 +42,8 @@ Each searches every file of every node's data folder for a mark in the keys and 
 | Backup, following, restore | `TestBackupsAndRestoresKeepHomesInTheirRealm` |
 | The recovery of all a realm's cells, with others | `TestARecoveryKeepsHomesInTheirRealm` |
 
+On ten real processes, with three regions of five in the realm, `add-space` took 9 s. The values lay on the realm's six disks, and on no other after one of its regions had been dark for 35 s. Its records had gone to heirs inside.
+
 ## Not done
 
 Proxies are not chosen by realm, so values can pass through an outside node's memory while a link is broken. To forbid that would turn some broken links into failovers.

@@ -1295,7 +1295,9 @@ type GroupStatus struct {
 	ShortOfDisk   string `protobuf:"bytes,18,opt,name=short_of_disk,json=shortOfDisk,proto3" json:"short_of_disk,omitempty"`
 	ShortOfMemory string `protobuf:"bytes,19,opt,name=short_of_memory,json=shortOfMemory,proto3" json:"short_of_memory,omitempty"`
 	// Of a cell that keeps a realm's homes.
-	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
+	Realm string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
+	// Unset unless the cell's leader is of release 0.8.0 or later.
+	Load          *CellLoad `protobuf:"bytes,541,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1479,94 @@ func (x *GroupStatus) GetRealm() string {
 	return ""
 }
 
+func (x *GroupStatus) GetLoad() *CellLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// CellLoad is what a cell's leader has measured in its last five to ten seconds.
+type CellLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Writes, acquires and releases. A batch is one.
+	OperationsPerSecond float64 `protobuf:"fixed64,1,opt,name=operations_per_second,json=operationsPerSecond,proto3" json:"operations_per_second,omitempty"`
+	// The same by the region of the callers' nodes, the most first.
+	Sources []*CellLoad_Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The mean and the longest time from a command's arrival at the leader until it was saved and applied. They are zero if none came.
+	CommitMs        float64 `protobuf:"fixed64,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	SlowestCommitMs float64 `protobuf:"fixed64,4,opt,name=slowest_commit_ms,json=slowestCommitMs,proto3" json:"slowest_commit_ms,omitempty"`
+	// commit_ms with the topology's round trips from the sources to the leader: about what a write takes.
+	WriteMs       float64 `protobuf:"fixed64,5,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLoad) Reset() {
+	*x = CellLoad{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLoad) ProtoMessage() {}
+
+func (x *CellLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLoad.ProtoReflect.Descriptor instead.
+func (*CellLoad) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CellLoad) GetOperationsPerSecond() float64 {
+	if x != nil {
+		return x.OperationsPerSecond
+	}
+	return 0
+}
+
+func (x *CellLoad) GetSources() []*CellLoad_Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *CellLoad) GetCommitMs() float64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *CellLoad) GetSlowestCommitMs() float64 {
+	if x != nil {
+		return x.SlowestCommitMs
+	}
+	return 0
+}
+
+func (x *CellLoad) GetWriteMs() float64 {
+	if x != nil {
+		return x.WriteMs
+	}
+	return 0
+}
+
 type Incident struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// RFC 3339, as Failover.at.
@@ -1489,7 +1579,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1591,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1604,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Incident) GetSeenAt() string {
@@ -1550,7 +1640,7 @@ type FailoversRequest struct {
 
 func (x *FailoversRequest) Reset() {
 	*x = FailoversRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1652,7 @@ func (x *FailoversRequest) String() string {
 func (*FailoversRequest) ProtoMessage() {}
 
 func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1665,7 @@ func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
 func (*FailoversRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FailoversRequest) GetLimit() uint32 {
@@ -1604,7 +1694,7 @@ type FailoversResponse struct {
 
 func (x *FailoversResponse) Reset() {
 	*x = FailoversResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1706,7 @@ func (x *FailoversResponse) String() string {
 func (*FailoversResponse) ProtoMessage() {}
 
 func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1719,7 @@ func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
 func (*FailoversResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FailoversResponse) GetFailovers() []*Failover {
@@ -1674,7 +1764,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1776,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1789,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Failover) GetAt() string {
@@ -1787,7 +1877,7 @@ type ControllersRequest struct {
 
 func (x *ControllersRequest) Reset() {
 	*x = ControllersRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1889,7 @@ func (x *ControllersRequest) String() string {
 func (*ControllersRequest) ProtoMessage() {}
 
 func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1902,7 @@ func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersRequest.ProtoReflect.Descriptor instead.
 func (*ControllersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type ControllersResponse struct {
@@ -1828,7 +1918,7 @@ type ControllersResponse struct {
 
 func (x *ControllersResponse) Reset() {
 	*x = ControllersResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1930,7 @@ func (x *ControllersResponse) String() string {
 func (*ControllersResponse) ProtoMessage() {}
 
 func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1943,7 @@ func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersResponse.ProtoReflect.Descriptor instead.
 func (*ControllersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControllersResponse) GetControllers() []*ControllerStatus {
@@ -1884,17 +1974,19 @@ type ControllerStatus struct {
 	Pool  string                 `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
 	Held  uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// How many records it may inherit, how many of those it holds, and how many more it would take.
-	Capacity      uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Inherited     uint32 `protobuf:"varint,6,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	Spare         uint32 `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
-	Draining      bool   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	Capacity  uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Inherited uint32 `protobuf:"varint,6,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Spare     uint32 `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
+	Draining  bool   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// What it would hold after a rebalance within its region. Zero if it would take no part.
+	Share         float64 `protobuf:"fixed64,540,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1998,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2011,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1978,6 +2070,13 @@ func (x *ControllerStatus) GetDraining() bool {
 	return false
 }
 
+func (x *ControllerStatus) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 type PoolStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1986,14 +2085,16 @@ type PoolStatus struct {
 	// How many more records its controllers would inherit.
 	Spare float64 `protobuf:"fixed64,4,opt,name=spare,proto3" json:"spare,omitempty"`
 	// How many of its records wait for an heir.
-	Waiting       uint32 `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting uint32 `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// How its records are shared out in each region.
+	Shares        []*PoolShares `protobuf:"bytes,540,rep,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2106,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2119,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -2056,6 +2157,92 @@ func (x *PoolStatus) GetWaiting() uint32 {
 	return 0
 }
 
+func (x *PoolStatus) GetShares() []*PoolShares {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// PoolShares is the controllers of one pool and region that a rebalance would even out.
+type PoolShares struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Region      string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Controllers uint32                 `protobuf:"varint,2,opt,name=controllers,proto3" json:"controllers,omitempty"`
+	Records     uint32                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	// About how many a rebalance would move.
+	Excess uint32 `protobuf:"varint,4,opt,name=excess,proto3" json:"excess,omitempty"`
+	// The controllers, from the one that is furthest above its share. Of more than eight, only the first and last four.
+	Extremes      []*ControllerStatus `protobuf:"bytes,5,rep,name=extremes,proto3" json:"extremes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolShares) Reset() {
+	*x = PoolShares{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolShares) ProtoMessage() {}
+
+func (x *PoolShares) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolShares.ProtoReflect.Descriptor instead.
+func (*PoolShares) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PoolShares) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *PoolShares) GetControllers() uint32 {
+	if x != nil {
+		return x.Controllers
+	}
+	return 0
+}
+
+func (x *PoolShares) GetRecords() uint32 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *PoolShares) GetExcess() uint32 {
+	if x != nil {
+		return x.Excess
+	}
+	return 0
+}
+
+func (x *PoolShares) GetExtremes() []*ControllerStatus {
+	if x != nil {
+		return x.Extremes
+	}
+	return nil
+}
+
 // Quota bounds what each home may have under a prefix. A limit that is unset does not apply.
 type Quota struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2070,7 +2257,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2269,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2282,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Quota) GetPrefix() string {
@@ -2131,7 +2318,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2330,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2343,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -2189,7 +2376,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2388,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2401,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QuotaStatus) GetQuota() *Quota {
@@ -2273,7 +2460,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2472,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2485,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -2333,7 +2520,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2532,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2545,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -2389,7 +2576,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2588,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[24]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2601,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -2451,7 +2638,7 @@ type DrainRegionRequest struct {
 
 func (x *DrainRegionRequest) Reset() {
 	*x = DrainRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2650,7 @@ func (x *DrainRegionRequest) String() string {
 func (*DrainRegionRequest) ProtoMessage() {}
 
 func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[25]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2663,7 @@ func (x *DrainRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRegionRequest.ProtoReflect.Descriptor instead.
 func (*DrainRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrainRegionRequest) GetRegion() string {
@@ -2513,7 +2700,7 @@ type RetirePoolRequest struct {
 
 func (x *RetirePoolRequest) Reset() {
 	*x = RetirePoolRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2712,7 @@ func (x *RetirePoolRequest) String() string {
 func (*RetirePoolRequest) ProtoMessage() {}
 
 func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[26]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2725,7 @@ func (x *RetirePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirePoolRequest.ProtoReflect.Descriptor instead.
 func (*RetirePoolRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetirePoolRequest) GetPool() string {
@@ -2577,7 +2764,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2776,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[27]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2789,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RebalanceRequest) GetPool() string {
@@ -2651,7 +2838,7 @@ type RebalanceProgress struct {
 
 func (x *RebalanceProgress) Reset() {
 	*x = RebalanceProgress{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2850,7 @@ func (x *RebalanceProgress) String() string {
 func (*RebalanceProgress) ProtoMessage() {}
 
 func (x *RebalanceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[28]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2863,7 @@ func (x *RebalanceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceProgress.ProtoReflect.Descriptor instead.
 func (*RebalanceProgress) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RebalanceProgress) GetDone() bool {
@@ -2743,7 +2930,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2942,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[29]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2955,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -2814,7 +3001,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3013,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[30]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3026,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -2887,7 +3074,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3086,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[31]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3099,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -2963,7 +3150,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3162,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[32]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3175,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -3027,7 +3214,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3226,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[33]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3239,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -3096,7 +3283,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3295,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[34]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3308,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -3145,6 +3332,58 @@ func (x *MoveHomeResponse) GetCopying() bool {
 	return false
 }
 
+type CellLoad_Source struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	PerSecond     float64                `protobuf:"fixed64,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLoad_Source) Reset() {
+	*x = CellLoad_Source{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLoad_Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLoad_Source) ProtoMessage() {}
+
+func (x *CellLoad_Source) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLoad_Source.ProtoReflect.Descriptor instead.
+func (*CellLoad_Source) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *CellLoad_Source) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *CellLoad_Source) GetPerSecond() float64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 type RebalanceProgress_Share struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3160,7 +3399,7 @@ type RebalanceProgress_Share struct {
 
 func (x *RebalanceProgress_Share) Reset() {
 	*x = RebalanceProgress_Share{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[35]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3411,7 @@ func (x *RebalanceProgress_Share) String() string {
 func (*RebalanceProgress_Share) ProtoMessage() {}
 
 func (x *RebalanceProgress_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[35]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3424,7 @@ func (x *RebalanceProgress_Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceProgress_Share.ProtoReflect.Descriptor instead.
 func (*RebalanceProgress_Share) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{28, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *RebalanceProgress_Share) GetName() string {
@@ -3344,7 +3583,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\fNO_LARGE_UDP\x10\x02\x12\n" +
 	"\n" +
 	"\x06NO_TCP\x10\x03B\x06\n" +
-	"\x04_bbr\"\xa7\x05\n" +
+	"\x04_bbr\"\xd2\x05\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.kestrel.v1.GroupStatus.KindR\x04kind\x12\x16\n" +
@@ -3368,13 +3607,24 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x10failover_records\x18\x11 \x01(\x01R\x0ffailoverRecords\x12\"\n" +
 	"\rshort_of_disk\x18\x12 \x01(\tR\vshortOfDisk\x12&\n" +
 	"\x0fshort_of_memory\x18\x13 \x01(\tR\rshortOfMemory\x12\x15\n" +
-	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"7\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\x12)\n" +
+	"\x04load\x18\x9d\x04 \x01(\v2\x14.kestrel.v1.CellLoadR\x04load\"7\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04ROOT\x10\x01\x12\n" +
 	"\n" +
 	"\x06REGION\x10\x02\x12\b\n" +
-	"\x04CELL\x10\x03\"M\n" +
+	"\x04CELL\x10\x03\"\x9a\x02\n" +
+	"\bCellLoad\x122\n" +
+	"\x15operations_per_second\x18\x01 \x01(\x01R\x13operationsPerSecond\x125\n" +
+	"\asources\x18\x02 \x03(\v2\x1b.kestrel.v1.CellLoad.SourceR\asources\x12\x1b\n" +
+	"\tcommit_ms\x18\x03 \x01(\x01R\bcommitMs\x12*\n" +
+	"\x11slowest_commit_ms\x18\x04 \x01(\x01R\x0fslowestCommitMs\x12\x19\n" +
+	"\bwrite_ms\x18\x05 \x01(\x01R\awriteMs\x1a?\n" +
+	"\x06Source\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x02 \x01(\x01R\tperSecond\"M\n" +
 	"\bIncident\x12\x17\n" +
 	"\aseen_at\x18\x01 \x01(\tR\x06seenAt\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
@@ -3404,7 +3654,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x13ControllersResponse\x12>\n" +
 	"\vcontrollers\x18\x01 \x03(\v2\x1c.kestrel.v1.ControllerStatusR\vcontrollers\x12,\n" +
 	"\x05pools\x18\x02 \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\x12\x18\n" +
-	"\amissing\x18\x03 \x03(\tR\amissing\"\xce\x01\n" +
+	"\amissing\x18\x03 \x03(\tR\amissing\"\xe5\x01\n" +
 	"\x10ControllerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -3413,14 +3663,23 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12\x1c\n" +
 	"\tinherited\x18\x06 \x01(\rR\tinherited\x12\x14\n" +
 	"\x05spare\x18\a \x01(\rR\x05spare\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"\x8c\x01\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12\x15\n" +
+	"\x05share\x18\x9c\x04 \x01(\x01R\x05share\"\xbd\x01\n" +
 	"\n" +
 	"PoolStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vcontrollers\x18\x02 \x01(\rR\vcontrollers\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\rR\arecords\x12\x14\n" +
 	"\x05spare\x18\x04 \x01(\x01R\x05spare\x12\x18\n" +
-	"\awaiting\x18\x05 \x01(\rR\awaiting\"o\n" +
+	"\awaiting\x18\x05 \x01(\rR\awaiting\x12/\n" +
+	"\x06shares\x18\x9c\x04 \x03(\v2\x16.kestrel.v1.PoolSharesR\x06shares\"\xb2\x01\n" +
+	"\n" +
+	"PoolShares\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12 \n" +
+	"\vcontrollers\x18\x02 \x01(\rR\vcontrollers\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\rR\arecords\x12\x16\n" +
+	"\x06excess\x18\x04 \x01(\rR\x06excess\x128\n" +
+	"\bextremes\x18\x05 \x03(\v2\x1c.kestrel.v1.ControllerStatusR\bextremes\"o\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
 	"\arecords\x18\x02 \x01(\x04H\x00R\arecords\x88\x01\x01\x12\x19\n" +
@@ -3541,7 +3800,7 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),      // 0: kestrel.v1.StatusResponse.Health
 	(RegionStatus_Heirs)(0),         // 1: kestrel.v1.RegionStatus.Heirs
@@ -3560,40 +3819,43 @@ var file_kestrel_v1_admin_proto_goTypes = []any{
 	(*Forecast)(nil),                // 14: kestrel.v1.Forecast
 	(*SiteStatus)(nil),              // 15: kestrel.v1.SiteStatus
 	(*GroupStatus)(nil),             // 16: kestrel.v1.GroupStatus
-	(*Incident)(nil),                // 17: kestrel.v1.Incident
-	(*FailoversRequest)(nil),        // 18: kestrel.v1.FailoversRequest
-	(*FailoversResponse)(nil),       // 19: kestrel.v1.FailoversResponse
-	(*Failover)(nil),                // 20: kestrel.v1.Failover
-	(*ControllersRequest)(nil),      // 21: kestrel.v1.ControllersRequest
-	(*ControllersResponse)(nil),     // 22: kestrel.v1.ControllersResponse
-	(*ControllerStatus)(nil),        // 23: kestrel.v1.ControllerStatus
-	(*PoolStatus)(nil),              // 24: kestrel.v1.PoolStatus
-	(*Quota)(nil),                   // 25: kestrel.v1.Quota
-	(*SetQuotaRequest)(nil),         // 26: kestrel.v1.SetQuotaRequest
-	(*QuotaStatus)(nil),             // 27: kestrel.v1.QuotaStatus
-	(*ApplyTopologyRequest)(nil),    // 28: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil),   // 29: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),        // 30: kestrel.v1.DrainSiteRequest
-	(*DrainRegionRequest)(nil),      // 31: kestrel.v1.DrainRegionRequest
-	(*RetirePoolRequest)(nil),       // 32: kestrel.v1.RetirePoolRequest
-	(*RebalanceRequest)(nil),        // 33: kestrel.v1.RebalanceRequest
-	(*RebalanceProgress)(nil),       // 34: kestrel.v1.RebalanceProgress
-	(*RetireSiteRequest)(nil),       // 35: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),     // 36: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),          // 37: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),       // 38: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),         // 39: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),        // 40: kestrel.v1.MoveHomeResponse
-	(*RebalanceProgress_Share)(nil), // 41: kestrel.v1.RebalanceProgress.Share
+	(*CellLoad)(nil),                // 17: kestrel.v1.CellLoad
+	(*Incident)(nil),                // 18: kestrel.v1.Incident
+	(*FailoversRequest)(nil),        // 19: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),       // 20: kestrel.v1.FailoversResponse
+	(*Failover)(nil),                // 21: kestrel.v1.Failover
+	(*ControllersRequest)(nil),      // 22: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),     // 23: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),        // 24: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),              // 25: kestrel.v1.PoolStatus
+	(*PoolShares)(nil),              // 26: kestrel.v1.PoolShares
+	(*Quota)(nil),                   // 27: kestrel.v1.Quota
+	(*SetQuotaRequest)(nil),         // 28: kestrel.v1.SetQuotaRequest
+	(*QuotaStatus)(nil),             // 29: kestrel.v1.QuotaStatus
+	(*ApplyTopologyRequest)(nil),    // 30: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil),   // 31: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),        // 32: kestrel.v1.DrainSiteRequest
+	(*DrainRegionRequest)(nil),      // 33: kestrel.v1.DrainRegionRequest
+	(*RetirePoolRequest)(nil),       // 34: kestrel.v1.RetirePoolRequest
+	(*RebalanceRequest)(nil),        // 35: kestrel.v1.RebalanceRequest
+	(*RebalanceProgress)(nil),       // 36: kestrel.v1.RebalanceProgress
+	(*RetireSiteRequest)(nil),       // 37: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),     // 38: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),          // 39: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),       // 40: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),         // 41: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),        // 42: kestrel.v1.MoveHomeResponse
+	(*CellLoad_Source)(nil),         // 43: kestrel.v1.CellLoad.Source
+	(*RebalanceProgress_Share)(nil), // 44: kestrel.v1.RebalanceProgress.Share
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
 	13, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
 	16, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
-	17, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
-	20, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
-	24, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
-	27, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
+	18, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
+	21, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
+	25, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
+	29, // 6: kestrel.v1.StatusResponse.quotas:type_name -> kestrel.v1.QuotaStatus
 	12, // 7: kestrel.v1.StatusResponse.stop:type_name -> kestrel.v1.StopVerdict
 	11, // 8: kestrel.v1.StatusResponse.realms:type_name -> kestrel.v1.RealmStatus
 	15, // 9: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
@@ -3603,49 +3865,53 @@ var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	3,  // 13: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
 	4,  // 14: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
 	5,  // 15: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	20, // 16: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
-	23, // 17: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
-	24, // 18: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
-	25, // 19: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
-	25, // 20: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
-	41, // 21: kestrel.v1.RebalanceProgress.shares:type_name -> kestrel.v1.RebalanceProgress.Share
-	9,  // 22: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	18, // 23: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	21, // 24: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	28, // 25: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	30, // 26: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	31, // 27: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
-	32, // 28: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
-	33, // 29: kestrel.v1.Admin.Rebalance:input_type -> kestrel.v1.RebalanceRequest
-	35, // 30: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	36, // 31: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	37, // 32: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	38, // 33: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	39, // 34: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	7,  // 35: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
-	6,  // 36: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
-	26, // 37: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
-	10, // 38: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	19, // 39: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	22, // 40: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	29, // 41: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	8,  // 42: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	8,  // 43: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
-	8,  // 44: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
-	34, // 45: kestrel.v1.Admin.Rebalance:output_type -> kestrel.v1.RebalanceProgress
-	8,  // 46: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	8,  // 47: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	8,  // 48: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	8,  // 49: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	40, // 50: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	8,  // 51: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
-	8,  // 52: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
-	8,  // 53: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
-	38, // [38:54] is the sub-list for method output_type
-	22, // [22:38] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 16: kestrel.v1.GroupStatus.load:type_name -> kestrel.v1.CellLoad
+	43, // 17: kestrel.v1.CellLoad.sources:type_name -> kestrel.v1.CellLoad.Source
+	21, // 18: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	24, // 19: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	25, // 20: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	26, // 21: kestrel.v1.PoolStatus.shares:type_name -> kestrel.v1.PoolShares
+	24, // 22: kestrel.v1.PoolShares.extremes:type_name -> kestrel.v1.ControllerStatus
+	27, // 23: kestrel.v1.SetQuotaRequest.quota:type_name -> kestrel.v1.Quota
+	27, // 24: kestrel.v1.QuotaStatus.quota:type_name -> kestrel.v1.Quota
+	44, // 25: kestrel.v1.RebalanceProgress.shares:type_name -> kestrel.v1.RebalanceProgress.Share
+	9,  // 26: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	19, // 27: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	22, // 28: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	30, // 29: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	32, // 30: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	33, // 31: kestrel.v1.Admin.DrainRegion:input_type -> kestrel.v1.DrainRegionRequest
+	34, // 32: kestrel.v1.Admin.RetirePool:input_type -> kestrel.v1.RetirePoolRequest
+	35, // 33: kestrel.v1.Admin.Rebalance:input_type -> kestrel.v1.RebalanceRequest
+	37, // 34: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	38, // 35: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	39, // 36: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	40, // 37: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	41, // 38: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	7,  // 39: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	6,  // 40: kestrel.v1.Admin.FinishUpgrade:input_type -> kestrel.v1.FinishUpgradeRequest
+	28, // 41: kestrel.v1.Admin.SetQuota:input_type -> kestrel.v1.SetQuotaRequest
+	10, // 42: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	20, // 43: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	23, // 44: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	31, // 45: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	8,  // 46: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	8,  // 47: kestrel.v1.Admin.DrainRegion:output_type -> kestrel.v1.Progress
+	8,  // 48: kestrel.v1.Admin.RetirePool:output_type -> kestrel.v1.Progress
+	36, // 49: kestrel.v1.Admin.Rebalance:output_type -> kestrel.v1.RebalanceProgress
+	8,  // 50: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	8,  // 51: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	8,  // 52: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	8,  // 53: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	42, // 54: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	8,  // 55: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	8,  // 56: kestrel.v1.Admin.FinishUpgrade:output_type -> kestrel.v1.Progress
+	8,  // 57: kestrel.v1.Admin.SetQuota:output_type -> kestrel.v1.Progress
+	42, // [42:58] is the sub-list for method output_type
+	26, // [26:42] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_admin_proto_init() }
@@ -3654,14 +3920,14 @@ func file_kestrel_v1_admin_proto_init() {
 		return
 	}
 	file_kestrel_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
-	file_kestrel_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

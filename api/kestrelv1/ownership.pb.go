@@ -4648,8 +4648,10 @@ func (x *Heritage) GetLot() uint64 {
 }
 
 type LocateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Asks for LocateResponse.explanation, which takes a few more round trips and changes nothing.
+	Explain       bool `protobuf:"varint,540,opt,name=explain,proto3" json:"explain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4691,6 +4693,13 @@ func (x *LocateRequest) GetKey() string {
 	return ""
 }
 
+func (x *LocateRequest) GetExplain() bool {
+	if x != nil {
+		return x.Explain
+	}
+	return false
+}
+
 type LocateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -4699,7 +4708,8 @@ type LocateResponse struct {
 	// Those that keep the records. A witness is left out.
 	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The realm in which the key's home stays, if any.
-	Realm         string `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
+	Realm         string       `protobuf:"bytes,540,opt,name=realm,proto3" json:"realm,omitempty"`
+	Explanation   *Explanation `protobuf:"bytes,541,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4762,6 +4772,103 @@ func (x *LocateResponse) GetRealm() string {
 	return ""
 }
 
+func (x *LocateResponse) GetExplanation() *Explanation {
+	if x != nil {
+		return x.Explanation
+	}
+	return nil
+}
+
+// Explanation is the way of a record's write, and what each step takes now.
+type Explanation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// name@site, or empty if the record has no owner or does not exist.
+	Owner string `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The site at which the way begins: the owner's, or else that of the node that was asked.
+	From  string              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Steps []*Explanation_Step `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The sum of the steps.
+	WriteMs float64 `protobuf:"fixed64,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"`
+	// What the topology allows from there, with the leader at the best voter and all voters up.
+	BestMs float64 `protobuf:"fixed64,5,opt,name=best_ms,json=bestMs,proto3" json:"best_ms,omitempty"`
+	// What makes it slower than that, in sentences.
+	Findings      []string `protobuf:"bytes,6,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Explanation) Reset() {
+	*x = Explanation{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Explanation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Explanation) ProtoMessage() {}
+
+func (x *Explanation) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
+func (*Explanation) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Explanation) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Explanation) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Explanation) GetSteps() []*Explanation_Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Explanation) GetWriteMs() float64 {
+	if x != nil {
+		return x.WriteMs
+	}
+	return 0
+}
+
+func (x *Explanation) GetBestMs() float64 {
+	if x != nil {
+		return x.BestMs
+	}
+	return 0
+}
+
+func (x *Explanation) GetFindings() []string {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 type PeersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -4771,7 +4878,7 @@ type PeersRequest struct {
 
 func (x *PeersRequest) Reset() {
 	*x = PeersRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4890,7 @@ func (x *PeersRequest) String() string {
 func (*PeersRequest) ProtoMessage() {}
 
 func (x *PeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[53]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4903,7 @@ func (x *PeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeersRequest.ProtoReflect.Descriptor instead.
 func (*PeersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PeersRequest) GetPool() string {
@@ -4818,7 +4925,7 @@ type PeersResponse struct {
 
 func (x *PeersResponse) Reset() {
 	*x = PeersResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +4937,7 @@ func (x *PeersResponse) String() string {
 func (*PeersResponse) ProtoMessage() {}
 
 func (x *PeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[54]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4950,7 @@ func (x *PeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeersResponse.ProtoReflect.Descriptor instead.
 func (*PeersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PeersResponse) GetPeers() []*Peer {
@@ -4878,7 +4985,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +4997,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[55]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +5010,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Peer) GetName() string {
@@ -4966,7 +5073,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5085,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[56]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5098,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -5016,7 +5123,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[57]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5028,7 +5135,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[57]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5041,7 +5148,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{58}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -5077,7 +5184,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[58]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5089,7 +5196,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[58]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5102,7 +5209,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -5187,7 +5294,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[59]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5306,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[59]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5319,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -5240,7 +5347,7 @@ type Creation_Mate struct {
 
 func (x *Creation_Mate) Reset() {
 	*x = Creation_Mate{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[60]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +5359,7 @@ func (x *Creation_Mate) String() string {
 func (*Creation_Mate) ProtoMessage() {}
 
 func (x *Creation_Mate) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[60]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5287,6 +5394,77 @@ func (x *Creation_Mate) GetAliases() *AliasChange {
 		return x.Aliases
 	}
 	return nil
+}
+
+type Explanation_Step struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "to_leader", "queue" or "majority".
+	Name string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ms   float64 `protobuf:"fixed64,2,opt,name=ms,proto3" json:"ms,omitempty"`
+	// Otherwise it is the topology's figure, because the cell is idle or a node did not answer.
+	Measured bool `protobuf:"varint,3,opt,name=measured,proto3" json:"measured,omitempty"`
+	// The same in words.
+	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Explanation_Step) Reset() {
+	*x = Explanation_Step{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Explanation_Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Explanation_Step) ProtoMessage() {}
+
+func (x *Explanation_Step) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Explanation_Step.ProtoReflect.Descriptor instead.
+func (*Explanation_Step) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{53, 0}
+}
+
+func (x *Explanation_Step) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Explanation_Step) GetMs() float64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
+func (x *Explanation_Step) GetMeasured() bool {
+	if x != nil {
+		return x.Measured
+	}
+	return false
+}
+
+func (x *Explanation_Step) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
 }
 
 var File_kestrel_v1_ownership_proto protoreflect.FileDescriptor
@@ -5730,14 +5908,28 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06STATUS\x10\x04\"4\n" +
 	"\bHeritage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\x02 \x01(\x06R\x03lot\"!\n" +
+	"\x03lot\x18\x02 \x01(\x06R\x03lot\"<\n" +
 	"\rLocateRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"k\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
+	"\aexplain\x18\x9c\x04 \x01(\bR\aexplain\"\xa7\x01\n" +
 	"\x0eLocateResponse\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x15\n" +
-	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\"\"\n" +
+	"\x05realm\x18\x9c\x04 \x01(\tR\x05realm\x12:\n" +
+	"\vexplanation\x18\x9d\x04 \x01(\v2\x17.kestrel.v1.ExplanationR\vexplanation\"\x9b\x02\n" +
+	"\vExplanation\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x122\n" +
+	"\x05steps\x18\x03 \x03(\v2\x1c.kestrel.v1.Explanation.StepR\x05steps\x12\x19\n" +
+	"\bwrite_ms\x18\x04 \x01(\x01R\awriteMs\x12\x17\n" +
+	"\abest_ms\x18\x05 \x01(\x01R\x06bestMs\x12\x1a\n" +
+	"\bfindings\x18\x06 \x03(\tR\bfindings\x1a^\n" +
+	"\x04Step\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02ms\x18\x02 \x01(\x01R\x02ms\x12\x1a\n" +
+	"\bmeasured\x18\x03 \x01(\bR\bmeasured\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\"\n" +
 	"\fPeersRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\"Q\n" +
 	"\rPeersResponse\x12&\n" +
@@ -5809,7 +6001,7 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
@@ -5869,16 +6061,18 @@ var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(*Heritage)(nil),               // 55: kestrel.v1.Heritage
 	(*LocateRequest)(nil),          // 56: kestrel.v1.LocateRequest
 	(*LocateResponse)(nil),         // 57: kestrel.v1.LocateResponse
-	(*PeersRequest)(nil),           // 58: kestrel.v1.PeersRequest
-	(*PeersResponse)(nil),          // 59: kestrel.v1.PeersResponse
-	(*Peer)(nil),                   // 60: kestrel.v1.Peer
-	(*RevokeRequest)(nil),          // 61: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 62: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),           // 63: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),          // 64: kestrel.v1.DrainResponse
-	(*Creation_Mate)(nil),          // 65: kestrel.v1.Creation.Mate
-	nil,                            // 66: kestrel.v1.Creation.CapacitiesEntry
-	nil,                            // 67: kestrel.v1.FeedRequest.CursorEntry
+	(*Explanation)(nil),            // 58: kestrel.v1.Explanation
+	(*PeersRequest)(nil),           // 59: kestrel.v1.PeersRequest
+	(*PeersResponse)(nil),          // 60: kestrel.v1.PeersResponse
+	(*Peer)(nil),                   // 61: kestrel.v1.Peer
+	(*RevokeRequest)(nil),          // 62: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 63: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 64: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 65: kestrel.v1.DrainResponse
+	(*Creation_Mate)(nil),          // 66: kestrel.v1.Creation.Mate
+	nil,                            // 67: kestrel.v1.Creation.CapacitiesEntry
+	nil,                            // 68: kestrel.v1.FeedRequest.CursorEntry
+	(*Explanation_Step)(nil),       // 69: kestrel.v1.Explanation.Step
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -5889,8 +6083,8 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	1,  // 5: kestrel.v1.SessionEvent.kind:type_name -> kestrel.v1.SessionEvent.Kind
 	15, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
 	19, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
-	65, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
-	66, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
+	66, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
+	67, // 9: kestrel.v1.Creation.capacities:type_name -> kestrel.v1.Creation.CapacitiesEntry
 	32, // 10: kestrel.v1.Creation.expiry:type_name -> kestrel.v1.Expiry
 	33, // 11: kestrel.v1.Creation.aliases:type_name -> kestrel.v1.AliasChange
 	15, // 12: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
@@ -5924,62 +6118,64 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	43, // 40: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
 	55, // 41: kestrel.v1.Change.heritage:type_name -> kestrel.v1.Heritage
 	3,  // 42: kestrel.v1.Change.expired:type_name -> kestrel.v1.Change.Idle
-	67, // 43: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
+	68, // 43: kestrel.v1.FeedRequest.cursor:type_name -> kestrel.v1.FeedRequest.CursorEntry
 	54, // 44: kestrel.v1.FeedResponse.batches:type_name -> kestrel.v1.FeedBatch
 	4,  // 45: kestrel.v1.FeedBatch.kind:type_name -> kestrel.v1.FeedBatch.Kind
 	51, // 46: kestrel.v1.FeedBatch.changes:type_name -> kestrel.v1.Change
 	43, // 47: kestrel.v1.FeedBatch.relabelled:type_name -> kestrel.v1.Record
-	60, // 48: kestrel.v1.PeersResponse.peers:type_name -> kestrel.v1.Peer
-	33, // 49: kestrel.v1.Creation.Mate.aliases:type_name -> kestrel.v1.AliasChange
-	7,  // 50: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	9,  // 51: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	9,  // 52: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	12, // 53: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	16, // 54: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	18, // 55: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	21, // 56: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	23, // 57: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	25, // 58: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	27, // 59: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	29, // 60: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	37, // 61: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	39, // 62: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	44, // 63: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	36, // 64: kestrel.v1.Ownership.Resolve:input_type -> kestrel.v1.ResolveRequest
-	46, // 65: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	49, // 66: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	52, // 67: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
-	56, // 68: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	58, // 69: kestrel.v1.Ownership.Peers:input_type -> kestrel.v1.PeersRequest
-	61, // 70: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	63, // 71: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	8,  // 72: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	10, // 73: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	10, // 74: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	13, // 75: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	17, // 76: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	20, // 77: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	22, // 78: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	24, // 79: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	26, // 80: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	28, // 81: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	30, // 82: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	38, // 83: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	41, // 84: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	45, // 85: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	45, // 86: kestrel.v1.Ownership.Resolve:output_type -> kestrel.v1.GetResponse
-	48, // 87: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	50, // 88: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	53, // 89: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
-	57, // 90: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	59, // 91: kestrel.v1.Ownership.Peers:output_type -> kestrel.v1.PeersResponse
-	62, // 92: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	64, // 93: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	72, // [72:94] is the sub-list for method output_type
-	50, // [50:72] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	58, // 48: kestrel.v1.LocateResponse.explanation:type_name -> kestrel.v1.Explanation
+	69, // 49: kestrel.v1.Explanation.steps:type_name -> kestrel.v1.Explanation.Step
+	61, // 50: kestrel.v1.PeersResponse.peers:type_name -> kestrel.v1.Peer
+	33, // 51: kestrel.v1.Creation.Mate.aliases:type_name -> kestrel.v1.AliasChange
+	7,  // 52: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	9,  // 53: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	9,  // 54: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	12, // 55: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	16, // 56: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	18, // 57: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	21, // 58: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	23, // 59: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	25, // 60: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	27, // 61: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	29, // 62: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	37, // 63: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	39, // 64: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	44, // 65: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	36, // 66: kestrel.v1.Ownership.Resolve:input_type -> kestrel.v1.ResolveRequest
+	46, // 67: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	49, // 68: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	52, // 69: kestrel.v1.Ownership.Feed:input_type -> kestrel.v1.FeedRequest
+	56, // 70: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	59, // 71: kestrel.v1.Ownership.Peers:input_type -> kestrel.v1.PeersRequest
+	62, // 72: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	64, // 73: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	8,  // 74: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	10, // 75: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	10, // 76: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	13, // 77: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	17, // 78: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	20, // 79: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	22, // 80: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	24, // 81: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	26, // 82: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	28, // 83: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	30, // 84: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	38, // 85: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	41, // 86: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	45, // 87: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	45, // 88: kestrel.v1.Ownership.Resolve:output_type -> kestrel.v1.GetResponse
+	48, // 89: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	50, // 90: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	53, // 91: kestrel.v1.Ownership.Feed:output_type -> kestrel.v1.FeedResponse
+	57, // 92: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	60, // 93: kestrel.v1.Ownership.Peers:output_type -> kestrel.v1.PeersResponse
+	63, // 94: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	65, // 95: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	74, // [74:96] is the sub-list for method output_type
+	52, // [52:74] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -6008,7 +6204,7 @@ func file_kestrel_v1_ownership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ func TestDashboardAndAlertsNameRealMetrics(t *testing.T) {
 	// A metric with labels appears once it has counted something.
 	u.start(launchtest.Binary(t), "admin", "quota", "*/", "--records", "10", "--addr", cluster.Sites[0].Addr).exits(0)
 	u.kestrel(0, "hold", u.key, "--ttl", longTTL, "--", "true").exits(0)
+	u.kestrel(0, "hold", u.key+"-pooled", "--ttl", longTTL, "--pool", "pool")
 	receive(u, u.kestrel(0, "search", "cpu > 0").exit)
 
 	for _, file := range []string{"dashboard.json", "alerts.yaml"} {

@@ -67,4 +67,17 @@ func writePools(table io.Writer, pools []*kestrelv1.PoolStatus) {
 	for _, pool := range pools {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.0f\n", pool.Name, pool.Controllers, pool.Records, pool.Waiting, pool.Spare)
 	}
+	header := "\nUNEVEN POOL\tREGION\tTO MOVE\tFULLEST\tEMPTIEST\n"
+	for _, pool := range pools {
+		for _, shares := range pool.Shares {
+			if shares.Excess > 0 {
+				fmt.Fprintf(table, "%s%s\t%s\t%d\t%s\t%s\n", header, pool.Name, shares.Region, shares.Excess, againstShare(shares.Extremes[0]), againstShare(shares.Extremes[len(shares.Extremes)-1]))
+				header = ""
+			}
+		}
+	}
+}
+
+func againstShare(k *kestrelv1.ControllerStatus) string {
+	return fmt.Sprintf("%s@%s has %d for a share of %.0f", k.Name, k.Site, k.Held, k.Share)
 }

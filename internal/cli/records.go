@@ -162,18 +162,3 @@ func watchCommand() *cobra.Command {
 		return nil
 	})
 }
-
-func locateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "locate KEY", Short: "Name the cell and the sites that store a key", Args: cobra.ExactArgs(1)}
-	return clientCommand(command, func(ctx context.Context, c *connection, args []string) error {
-		at, err := c.Locate(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		fields, line := map[string]any{"cell": at.Cell, "leader": at.Leader, "voters": at.Voters}, fmt.Sprintf("cell=%s leader=%s voters=%s", at.Cell, at.Leader, strings.Join(at.Voters, ","))
-		if at.Realm != "" {
-			fields["realm"], line = at.Realm, line+" realm="+at.Realm
-		}
-		return c.print(fields, "%s", line)
-	})
-}

@@ -135,6 +135,7 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 	writePools(table, status.Pools)
 	writeQuotas(table, status.Quotas)
 	writeGroups(table, status.Groups, only, all)
+	writeLoads(table, status.Groups, only, all)
 
 	header := "\nSITE\tREACH\tDUTY\tREPLICAS\tLEADS\tRELEASE\n"
 	for _, region := range status.Regions {
@@ -188,6 +189,20 @@ func writeGroups(table io.Writer, groups []*kestrelv1.GroupStatus, only string, 
 	}
 	if hidden > 0 {
 		fmt.Fprintf(table, "and %s, none worse off than these (--all lists them)\n", overview.Count(hidden, "more group"))
+	}
+}
+
+// writeLoads lists the cells that are being written.
+func writeLoads(table io.Writer, groups []*kestrelv1.GroupStatus, only string, all bool) {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *kestrelv1.GroupStatus) bool { return g.Load.GetOperationsPerSecond() == 0 })
+	if !all || only != "" {
+		groups, _ = overview.Notable(groups, only)
+	}
+	header := "\nLOAD OF\tOPS/S\tWRITE MS\tCOMMIT MS\tSLOWEST MS\tFROM\n"
+	for _, g := range groups {
+		fmt.Fprintf(table, "%s%s\t%s\t%s\t%s\t%s\t%s\n", header, g.Name, overview.Figure(g.Load.OperationsPerSecond), overview.Figure(g.Load.WriteMs),
+			overview.Figure(g.Load.CommitMs), overview.Figure(g.Load.SlowestCommitMs), overview.Sources(g.Load))
+		header = ""
 	}
 }
 

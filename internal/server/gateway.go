@@ -20,7 +20,7 @@ const (
 func (n *Node) startGateway() error {
 	server := gateway.New(gateway.Config{
 		Site: n.Site.Name, Network: n.Network, Topology: n.Topology, Caller: n.Caller, Trail: n.trail,
-		Maps: n.Maps, Format: n.Format,
+		Maps: n.Maps, Format: n.Format, Explain: n.Admin.Observer.Explain,
 		Renewals: n.Host.Renewals(), Metrics: n.Metrics, Logger: n.Log, Codec: &n.codec, Incarnation: n.membership.mark,
 	})
 	kestrelv1.RegisterOwnershipServer(n.audited, server)

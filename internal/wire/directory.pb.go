@@ -1843,7 +1843,9 @@ type Probe struct {
 	// Asks for Echo.meters.
 	Meters bool `protobuf:"varint,510,opt,name=meters,proto3" json:"meters,omitempty"`
 	// Asks the leader of the group, which is a region quorum, for Echo.survey.
-	Survey        bool `protobuf:"varint,511,opt,name=survey,proto3" json:"survey,omitempty"`
+	Survey bool `protobuf:"varint,511,opt,name=survey,proto3" json:"survey,omitempty"`
+	// Asks the site to time an exchange with this one, for Echo.round_trip_us.
+	TimeSite      string `protobuf:"bytes,540,opt,name=time_site,json=timeSite,proto3" json:"time_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1953,6 +1955,13 @@ func (x *Probe) GetSurvey() bool {
 		return x.Survey
 	}
 	return false
+}
+
+func (x *Probe) GetTimeSite() string {
+	if x != nil {
+		return x.TimeSite
+	}
+	return ""
 }
 
 // Staging orders a cell's leader to send a home's values ahead and then to freeze it. It is repeated until the home
@@ -2127,9 +2136,11 @@ type Echo struct {
 	// The newest replica.Format that its release reads.
 	NewestFormat uint32 `protobuf:"varint,120,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	// That of each of Probe.formats_of, or zero if it did not answer.
-	Formats       []uint32 `protobuf:"varint,121,rep,packed,name=formats,proto3" json:"formats,omitempty"`
-	Meters        *Meters  `protobuf:"bytes,510,opt,name=meters,proto3" json:"meters,omitempty"`
-	Survey        *Survey  `protobuf:"bytes,511,opt,name=survey,proto3" json:"survey,omitempty"`
+	Formats []uint32 `protobuf:"varint,121,rep,packed,name=formats,proto3" json:"formats,omitempty"`
+	Meters  *Meters  `protobuf:"bytes,510,opt,name=meters,proto3" json:"meters,omitempty"`
+	Survey  *Survey  `protobuf:"bytes,511,opt,name=survey,proto3" json:"survey,omitempty"`
+	// Unset if Probe.time_site did not answer.
+	RoundTripUs   *uint32 `protobuf:"varint,540,opt,name=round_trip_us,json=roundTripUs,proto3,oneof" json:"round_trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2267,6 +2278,13 @@ func (x *Echo) GetSurvey() *Survey {
 		return x.Survey
 	}
 	return nil
+}
+
+func (x *Echo) GetRoundTripUs() uint32 {
+	if x != nil && x.RoundTripUs != nil {
+		return *x.RoundTripUs
+	}
+	return 0
 }
 
 // Meters is what a site has, and its running totals of use. What it cannot tell is zero.
@@ -3085,7 +3103,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe3\x02\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -3098,7 +3116,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"formats_of\x18x \x03(\tR\tformatsOf\x12\x17\n" +
 	"\x06meters\x18\xfe\x03 \x01(\bR\x06meters\x12\x17\n" +
-	"\x06survey\x18\xff\x03 \x01(\bR\x06survey\"\xb7\x01\n" +
+	"\x06survey\x18\xff\x03 \x01(\bR\x06survey\x12\x1c\n" +
+	"\ttime_site\x18\x9c\x04 \x01(\tR\btimeSite\"\xb7\x01\n" +
 	"\aStaging\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x12\n" +
@@ -3109,7 +3128,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06yields\x18\a \x01(\bR\x06yields\"1\n" +
 	"\vFounderDisk\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xfd\x04\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xb9\x05\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
@@ -3125,14 +3144,16 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\rnewest_format\x18x \x01(\rR\fnewestFormat\x12\x18\n" +
 	"\aformats\x18y \x03(\rR\aformats\x12-\n" +
 	"\x06meters\x18\xfe\x03 \x01(\v2\x14.kestrel.wire.MetersR\x06meters\x12-\n" +
-	"\x06survey\x18\xff\x03 \x01(\v2\x14.kestrel.wire.SurveyR\x06survey\x1a\x83\x01\n" +
+	"\x06survey\x18\xff\x03 \x01(\v2\x14.kestrel.wire.SurveyR\x06survey\x12(\n" +
+	"\rround_trip_us\x18\x9c\x04 \x01(\rH\x00R\vroundTripUs\x88\x01\x01\x1a\x83\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x18\n" +
 	"\alargest\x18\x03 \x01(\x03R\alargest\x12\x13\n" +
 	"\x04keys\x18\xfe\x03 \x01(\x03R\x04keys\x12\x1e\n" +
 	"\n" +
-	"keys_limit\x18\xff\x03 \x01(\x03R\tkeysLimit\"\xe9\x01\n" +
+	"keys_limit\x18\xff\x03 \x01(\x03R\tkeysLimitB\x10\n" +
+	"\x0e_round_trip_us\"\xe9\x01\n" +
 	"\x06Meters\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\x06R\amachine\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\x02R\x05cores\x12\x14\n" +
@@ -3290,6 +3311,7 @@ func file_wire_directory_proto_init() {
 	}
 	file_wire_group_proto_init()
 	file_wire_quota_proto_init()
+	file_wire_directory_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -308,7 +308,7 @@ func (x Shortage_Disk) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shortage_Disk.Descriptor instead.
 func (Shortage_Disk) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
@@ -1497,7 +1497,9 @@ type ReplicaStatus struct {
 	// The memory that the state's keys take.
 	KeyBytes int64 `protobuf:"varint,510,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	// The replica is a witness. It has neither the state as of applied, nor the entries up to last_index.
-	Witness       bool `protobuf:"varint,600,opt,name=witness,proto3" json:"witness,omitempty"`
+	Witness bool `protobuf:"varint,600,opt,name=witness,proto3" json:"witness,omitempty"`
+	// Only from the leader of a cell.
+	Traffic       *Traffic `protobuf:"bytes,540,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1742,6 +1744,103 @@ func (x *ReplicaStatus) GetWitness() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// Traffic is what a cell's leader has measured in its last five to ten seconds.
+type Traffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operations that came from each region's nodes, the most first.
+	Sources []*Traffic_Source `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The commands that the times are of. Without any they are zero.
+	Commands uint32 `protobuf:"varint,2,opt,name=commands,proto3" json:"commands,omitempty"`
+	// The mean wait for a round of replication, and from then until a majority had saved the command and it was applied.
+	QueueUs  uint32 `protobuf:"varint,3,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	CommitUs uint32 `protobuf:"varint,4,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"`
+	// The longest that both took together.
+	SlowestUs uint32 `protobuf:"varint,5,opt,name=slowest_us,json=slowestUs,proto3" json:"slowest_us,omitempty"`
+	// The mean time of the leader's own syncs, which run beside the followers'.
+	DiskUs        uint32 `protobuf:"varint,6,opt,name=disk_us,json=diskUs,proto3" json:"disk_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_wire_group_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Traffic) GetSources() []*Traffic_Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Traffic) GetCommands() uint32 {
+	if x != nil {
+		return x.Commands
+	}
+	return 0
+}
+
+func (x *Traffic) GetQueueUs() uint32 {
+	if x != nil {
+		return x.QueueUs
+	}
+	return 0
+}
+
+func (x *Traffic) GetCommitUs() uint32 {
+	if x != nil {
+		return x.CommitUs
+	}
+	return 0
+}
+
+func (x *Traffic) GetSlowestUs() uint32 {
+	if x != nil {
+		return x.SlowestUs
+	}
+	return 0
+}
+
+func (x *Traffic) GetDiskUs() uint32 {
+	if x != nil {
+		return x.DiskUs
+	}
+	return 0
+}
+
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
 type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1861,7 +1960,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1972,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1985,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9}
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Heartbeat) GetReplica() uint64 {
@@ -2357,7 +2456,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2468,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2481,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *History) GetCommitTerm() uint64 {
@@ -2450,7 +2549,7 @@ type Pedigree struct {
 
 func (x *Pedigree) Reset() {
 	*x = Pedigree{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2561,7 @@ func (x *Pedigree) String() string {
 func (*Pedigree) ProtoMessage() {}
 
 func (x *Pedigree) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2574,7 @@ func (x *Pedigree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pedigree.ProtoReflect.Descriptor instead.
 func (*Pedigree) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pedigree) GetBirthmarks() []uint64 {
@@ -2519,7 +2618,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2630,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2643,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shortage) GetSite() string {
@@ -2583,7 +2682,7 @@ type RecoveryElection struct {
 
 func (x *RecoveryElection) Reset() {
 	*x = RecoveryElection{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2694,7 @@ func (x *RecoveryElection) String() string {
 func (*RecoveryElection) ProtoMessage() {}
 
 func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2707,7 @@ func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryElection.ProtoReflect.Descriptor instead.
 func (*RecoveryElection) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryElection) GetNonce() uint64 {
@@ -2661,7 +2760,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2772,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2785,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -2743,7 +2842,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2854,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2867,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -2830,7 +2929,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2941,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2954,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -2919,7 +3018,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3030,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3043,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -2988,7 +3087,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3099,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3112,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{18}
+	return file_wire_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -3097,7 +3196,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3208,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3221,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{19}
+	return file_wire_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -3216,7 +3315,7 @@ type Compared struct {
 
 func (x *Compared) Reset() {
 	*x = Compared{}
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3327,7 @@ func (x *Compared) String() string {
 func (*Compared) ProtoMessage() {}
 
 func (x *Compared) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3340,7 @@ func (x *Compared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compared.ProtoReflect.Descriptor instead.
 func (*Compared) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{20}
+	return file_wire_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Compared) GetIndex() uint64 {
@@ -3308,7 +3407,7 @@ type ComparisonStep struct {
 
 func (x *ComparisonStep) Reset() {
 	*x = ComparisonStep{}
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3419,7 @@ func (x *ComparisonStep) String() string {
 func (*ComparisonStep) ProtoMessage() {}
 
 func (x *ComparisonStep) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3432,7 @@ func (x *ComparisonStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparisonStep.ProtoReflect.Descriptor instead.
 func (*ComparisonStep) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{21}
+	return file_wire_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ComparisonStep) GetBegin() bool {
@@ -3411,7 +3510,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3522,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3535,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{22}
+	return file_wire_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -3609,7 +3708,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3720,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3733,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{23}
+	return file_wire_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HighWater) GetSite() uint64 {
@@ -3692,7 +3791,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3803,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[24]
+	mi := &file_wire_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3816,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{24}
+	return file_wire_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -3810,7 +3909,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3921,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[25]
+	mi := &file_wire_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3934,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{25}
+	return file_wire_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -3930,7 +4029,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[26]
+	mi := &file_wire_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +4041,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[26]
+	mi := &file_wire_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +4054,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{26}
+	return file_wire_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetType() int32 {
@@ -4007,7 +4106,7 @@ type Abridgement struct {
 
 func (x *Abridgement) Reset() {
 	*x = Abridgement{}
-	mi := &file_wire_group_proto_msgTypes[27]
+	mi := &file_wire_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4118,7 @@ func (x *Abridgement) String() string {
 func (*Abridgement) ProtoMessage() {}
 
 func (x *Abridgement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[27]
+	mi := &file_wire_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4131,7 @@ func (x *Abridgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abridgement.ProtoReflect.Descriptor instead.
 func (*Abridgement) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{27}
+	return file_wire_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Abridgement) GetSite() string {
@@ -4083,7 +4182,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[28]
+	mi := &file_wire_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4194,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[28]
+	mi := &file_wire_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4207,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{28}
+	return file_wire_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -4170,7 +4269,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[29]
+	mi := &file_wire_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4281,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[29]
+	mi := &file_wire_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,6 +4360,58 @@ func (x *ReplicaStatus_Peer) GetWitness() bool {
 	return false
 }
 
+type Traffic_Source struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	PerSecond     float32                `protobuf:"fixed32,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic_Source) Reset() {
+	*x = Traffic_Source{}
+	mi := &file_wire_group_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic_Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic_Source) ProtoMessage() {}
+
+func (x *Traffic_Source) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic_Source.ProtoReflect.Descriptor instead.
+func (*Traffic_Source) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Traffic_Source) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Traffic_Source) GetPerSecond() float32 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 type Heartbeat_Writers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -4271,7 +4422,7 @@ type Heartbeat_Writers struct {
 
 func (x *Heartbeat_Writers) Reset() {
 	*x = Heartbeat_Writers{}
-	mi := &file_wire_group_proto_msgTypes[30]
+	mi := &file_wire_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4434,7 @@ func (x *Heartbeat_Writers) String() string {
 func (*Heartbeat_Writers) ProtoMessage() {}
 
 func (x *Heartbeat_Writers) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[30]
+	mi := &file_wire_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4447,7 @@ func (x *Heartbeat_Writers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat_Writers.ProtoReflect.Descriptor instead.
 func (*Heartbeat_Writers) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Heartbeat_Writers) GetRegion() string {
@@ -4443,7 +4594,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xf3\t\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xa5\n" +
+	"\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -4475,7 +4627,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\valike_at_ms\x18\xcb\x02 \x01(\x03R\talikeAtMs\x12\x18\n" +
 	"\awas_odd\x18\xcc\x02 \x01(\bR\x06wasOdd\x12\x1c\n" +
 	"\tkey_bytes\x18\xfe\x03 \x01(\x03R\bkeyBytes\x12\x19\n" +
-	"\awitness\x18\xd8\x04 \x01(\bR\awitness\x1a\xf7\x01\n" +
+	"\awitness\x18\xd8\x04 \x01(\bR\awitness\x120\n" +
+	"\atraffic\x18\x9c\x04 \x01(\v2\x15.kestrel.wire.TrafficR\atraffic\x1a\xf7\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -4486,7 +4639,19 @@ const file_wire_group_proto_rawDesc = "" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
 	"\texhausted\x18\b \x01(\bR\texhausted\x12\x19\n" +
-	"\awitness\x18\xd8\x04 \x01(\bR\awitness\"\xf9\x0f\n" +
+	"\awitness\x18\xd8\x04 \x01(\bR\awitness\"\x8e\x02\n" +
+	"\aTraffic\x126\n" +
+	"\asources\x18\x01 \x03(\v2\x1c.kestrel.wire.Traffic.SourceR\asources\x12\x1a\n" +
+	"\bcommands\x18\x02 \x01(\rR\bcommands\x12\x19\n" +
+	"\bqueue_us\x18\x03 \x01(\rR\aqueueUs\x12\x1b\n" +
+	"\tcommit_us\x18\x04 \x01(\rR\bcommitUs\x12\x1d\n" +
+	"\n" +
+	"slowest_us\x18\x05 \x01(\rR\tslowestUs\x12\x17\n" +
+	"\adisk_us\x18\x06 \x01(\rR\x06diskUs\x1a?\n" +
+	"\x06Source\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x02 \x01(\x02R\tperSecond\"\xf9\x0f\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -4776,7 +4941,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Suspicion)(0),             // 1: kestrel.wire.Suspicion
@@ -4792,91 +4957,95 @@ var file_wire_group_proto_goTypes = []any{
 	(*Reply)(nil),              // 11: kestrel.wire.Reply
 	(*DesiredVoters)(nil),      // 12: kestrel.wire.DesiredVoters
 	(*ReplicaStatus)(nil),      // 13: kestrel.wire.ReplicaStatus
-	(*Heartbeat)(nil),          // 14: kestrel.wire.Heartbeat
-	(*History)(nil),            // 15: kestrel.wire.History
-	(*Pedigree)(nil),           // 16: kestrel.wire.Pedigree
-	(*Shortage)(nil),           // 17: kestrel.wire.Shortage
-	(*RecoveryElection)(nil),   // 18: kestrel.wire.RecoveryElection
-	(*Pledge)(nil),             // 19: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 20: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 21: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 22: kestrel.wire.Member
-	(*Membership)(nil),         // 23: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 24: kestrel.wire.Checkpoint
-	(*Compared)(nil),           // 25: kestrel.wire.Compared
-	(*ComparisonStep)(nil),     // 26: kestrel.wire.ComparisonStep
-	(*Identity)(nil),           // 27: kestrel.wire.Identity
-	(*HighWater)(nil),          // 28: kestrel.wire.HighWater
-	(*Proposal)(nil),           // 29: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 30: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 31: kestrel.wire.Entry
-	(*Abridgement)(nil),        // 32: kestrel.wire.Abridgement
-	(*LogRecord)(nil),          // 33: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 34: kestrel.wire.ReplicaStatus.Peer
-	(*Heartbeat_Writers)(nil),  // 35: kestrel.wire.Heartbeat.Writers
-	(*Withdrawal)(nil),         // 36: kestrel.wire.Withdrawal
-	(*Dates)(nil),              // 37: kestrel.wire.Dates
-	(*Barrier)(nil),            // 38: kestrel.wire.Barrier
+	(*Traffic)(nil),            // 14: kestrel.wire.Traffic
+	(*Heartbeat)(nil),          // 15: kestrel.wire.Heartbeat
+	(*History)(nil),            // 16: kestrel.wire.History
+	(*Pedigree)(nil),           // 17: kestrel.wire.Pedigree
+	(*Shortage)(nil),           // 18: kestrel.wire.Shortage
+	(*RecoveryElection)(nil),   // 19: kestrel.wire.RecoveryElection
+	(*Pledge)(nil),             // 20: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 21: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 22: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 23: kestrel.wire.Member
+	(*Membership)(nil),         // 24: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 25: kestrel.wire.Checkpoint
+	(*Compared)(nil),           // 26: kestrel.wire.Compared
+	(*ComparisonStep)(nil),     // 27: kestrel.wire.ComparisonStep
+	(*Identity)(nil),           // 28: kestrel.wire.Identity
+	(*HighWater)(nil),          // 29: kestrel.wire.HighWater
+	(*Proposal)(nil),           // 30: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 31: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 32: kestrel.wire.Entry
+	(*Abridgement)(nil),        // 33: kestrel.wire.Abridgement
+	(*LogRecord)(nil),          // 34: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 35: kestrel.wire.ReplicaStatus.Peer
+	(*Traffic_Source)(nil),     // 36: kestrel.wire.Traffic.Source
+	(*Heartbeat_Writers)(nil),  // 37: kestrel.wire.Heartbeat.Writers
+	(*Withdrawal)(nil),         // 38: kestrel.wire.Withdrawal
+	(*Dates)(nil),              // 39: kestrel.wire.Dates
+	(*Barrier)(nil),            // 40: kestrel.wire.Barrier
 }
 var file_wire_group_proto_depIdxs = []int32{
-	30, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	14, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
+	31, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	15, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
 	10, // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	18, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
-	19, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	20, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	21, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	19, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
+	20, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	21, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	22, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
 	9,  // 7: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
 	8,  // 8: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	7,  // 9: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
 	6,  // 10: kestrel.wire.Envelope.runs:type_name -> kestrel.wire.Run
-	36, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
-	37, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
-	38, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
+	38, // 11: kestrel.wire.Envelope.withdrawal:type_name -> kestrel.wire.Withdrawal
+	39, // 12: kestrel.wire.Envelope.dates:type_name -> kestrel.wire.Dates
+	40, // 13: kestrel.wire.Envelope.barrier:type_name -> kestrel.wire.Barrier
 	10, // 14: kestrel.wire.Envelope.frame_copy:type_name -> kestrel.wire.Request
-	31, // 15: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
-	24, // 16: kestrel.wire.Envelope.witness_checkpoint:type_name -> kestrel.wire.Checkpoint
+	32, // 15: kestrel.wire.Envelope.supplied:type_name -> kestrel.wire.Entry
+	25, // 16: kestrel.wire.Envelope.witness_checkpoint:type_name -> kestrel.wire.Checkpoint
 	6,  // 17: kestrel.wire.Run.over:type_name -> kestrel.wire.Run
-	30, // 18: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	31, // 18: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
 	12, // 19: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	20, // 20: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	21, // 20: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
 	3,  // 21: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
 	13, // 22: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
 	12, // 23: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	34, // 24: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	17, // 25: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	35, // 24: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	18, // 25: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 26: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
 	1,  // 27: kestrel.wire.ReplicaStatus.suspicion:type_name -> kestrel.wire.Suspicion
 	2,  // 28: kestrel.wire.ReplicaStatus.likeness:type_name -> kestrel.wire.Likeness
-	17, // 29: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 30: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	15, // 31: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	28, // 32: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
-	25, // 33: kestrel.wire.Heartbeat.compared:type_name -> kestrel.wire.Compared
-	35, // 34: kestrel.wire.Heartbeat.writers:type_name -> kestrel.wire.Heartbeat.Writers
-	16, // 35: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
-	4,  // 36: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 37: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	24, // 38: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	22, // 39: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	12, // 40: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	6,  // 41: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
-	23, // 42: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	25, // 43: kestrel.wire.Checkpoint.compared:type_name -> kestrel.wire.Compared
-	6,  // 44: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
-	28, // 45: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
-	1,  // 46: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
-	12, // 47: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	26, // 48: kestrel.wire.Proposal.comparison:type_name -> kestrel.wire.ComparisonStep
-	31, // 49: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	32, // 50: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
-	27, // 51: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	31, // 52: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	14, // 29: kestrel.wire.ReplicaStatus.traffic:type_name -> kestrel.wire.Traffic
+	36, // 30: kestrel.wire.Traffic.sources:type_name -> kestrel.wire.Traffic.Source
+	18, // 31: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 32: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
+	16, // 33: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	29, // 34: kestrel.wire.Heartbeat.high_water:type_name -> kestrel.wire.HighWater
+	26, // 35: kestrel.wire.Heartbeat.compared:type_name -> kestrel.wire.Compared
+	37, // 36: kestrel.wire.Heartbeat.writers:type_name -> kestrel.wire.Heartbeat.Writers
+	17, // 37: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	4,  // 38: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 39: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	25, // 40: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	23, // 41: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	12, // 42: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	6,  // 43: kestrel.wire.Membership.runs:type_name -> kestrel.wire.Run
+	24, // 44: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	26, // 45: kestrel.wire.Checkpoint.compared:type_name -> kestrel.wire.Compared
+	6,  // 46: kestrel.wire.Identity.runs:type_name -> kestrel.wire.Run
+	29, // 47: kestrel.wire.Identity.high_waters:type_name -> kestrel.wire.HighWater
+	1,  // 48: kestrel.wire.Identity.suspicion:type_name -> kestrel.wire.Suspicion
+	12, // 49: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	27, // 50: kestrel.wire.Proposal.comparison:type_name -> kestrel.wire.ComparisonStep
+	32, // 51: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	33, // 52: kestrel.wire.Entry.abridged:type_name -> kestrel.wire.Abridgement
+	28, // 53: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	32, // 54: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -4885,14 +5054,14 @@ func file_wire_group_proto_init() {
 		return
 	}
 	file_wire_permit_proto_init()
-	file_wire_group_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wire_group_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

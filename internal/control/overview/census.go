@@ -78,6 +78,7 @@ func (o *Observer) Controllers(ctx context.Context) *kestrelv1.ControllersRespon
 	cells, missing := o.askCells(ctx, &wire.StatsQuery{Controllers: true})
 	all := controllers(cells)
 	response := &kestrelv1.ControllersResponse{Pools: pools(cells, all), Missing: missing}
+	shareOut(response.Pools, all, o.Topology())
 	for _, c := range all {
 		response.Controllers = append(response.Controllers, c.ControllerStatus)
 	}
@@ -89,6 +90,7 @@ type controller struct {
 	*kestrelv1.ControllerStatus
 	session  uint64
 	prefixes []string
+	baseSite string
 }
 
 func controllers(cells []census) []*controller {
@@ -98,7 +100,7 @@ func controllers(cells []census) []*controller {
 			c, described := sessions[attached.Session], attached.Controller
 			if c == nil {
 				status := &kestrelv1.ControllerStatus{Name: described.GetName(), Site: described.GetSite(), Pool: described.GetPool()}
-				c = &controller{status, attached.Session, described.GetPrefixes()}
+				c = &controller{status, attached.Session, described.GetPrefixes(), described.BaseSite()}
 				sessions[c.session] = c
 			}
 			c.Held, c.Inherited = c.Held+attached.Held, c.Inherited+attached.Inherited

@@ -27,6 +27,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	describeRecords(status, cells, s.fleet)
 	describePlacement(status, s)
 	describeRealms(status, s)
+	describeLoads(status, s)
 	describeQuotas(status, s.atlas.Root().GetQuotas(), cells)
 	degrade(status, closedHomes(cells)...)
 	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)

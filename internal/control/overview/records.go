@@ -20,6 +20,7 @@ const (
 func describeRecords(status *kestrelv1.StatusResponse, cells []census, fleet *topology.Topology) {
 	all := controllers(cells)
 	status.Pools, status.Failovers = pools(cells, all), failovers(cells, fleet, shownFailovers, false)
+	shareOut(status.Pools, all, fleet)
 	for _, f := range status.Failovers {
 		status.Incidents = append(status.Incidents, &kestrelv1.Incident{SeenAt: f.At, Group: f.Cells[0], What: Sentence(f)})
 	}

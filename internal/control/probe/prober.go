@@ -68,6 +68,8 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 		go p.inspectFor(from, probe)
 	case len(probe.GetFormatsOf()) > 0:
 		go p.askFormatsFor(from, probe)
+	case probe.GetTimeSite() != "":
+		go p.timeFor(from, probe)
 	case probe != nil:
 		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr, Version: p.version, NewestFormat: uint32(replica.CurrentFormat)}
 		for _, status := range p.replicas() {
@@ -132,7 +134,7 @@ func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.
 	answer, forget := p.await(probe)
 	defer forget()
 	timeout := probeTimeout
-	if probe.Inspect != nil || len(probe.FormatsOf) > 0 {
+	if probe.Inspect != nil || len(probe.FormatsOf) > 0 || probe.TimeSite != "" {
 		timeout += inspectionTimeout
 	}
 	if !p.network.Send(site, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {

@@ -28,7 +28,7 @@ func (v *view) page() Node {
 		Body(
 			Header(
 				H1(A(Href("."), Text(v.Cluster)), If(v.Region != "", Text(" / "+v.Region))),
-				v.form("Find owner", Name("key"), Value(v.Key), Placeholder("home/name"), Aria("label", "A record's key")),
+				v.form("Find owner", Name("key"), Value(v.Key), Placeholder("home/name, or space ID"), Aria("label", "A record's key")),
 				v.form("Search hosts", Name("query"), Value(v.Query), Placeholder("cpu < 50 and ram_free > 4GiB"),
 					Aria("label", "A host query"), Attr("size", "32")),
 			),
@@ -68,7 +68,7 @@ func (r *record) facts() Node {
 	if leader := r.Place.GetLeader(); leader != "" {
 		ledBy = ", led by " + leader
 	}
-	return Dl(
+	return Group{Dl(
 		fact("Owner", cmp.Or(r.Owner, "nobody")),
 		fact("Fence", r.Fence),
 		fact("Version", r.Version),
@@ -76,7 +76,8 @@ func (r *record) facts() Node {
 		If(r.Pool != "", fact("Pool", r.Pool)),
 		If(len(r.Queue) > 0, fact("Waiting", strings.Join(r.Queue, ", "))),
 		If(r.Place != nil, fact("Cell", r.Place.GetCell()+ledBy)),
-	)
+		If(r.Place.GetRealm() != "", fact("Realm", r.Place.GetRealm())),
+	), Iff(r.Place.GetExplanation() != nil, func() Node { return explanation(r.Place.Explanation) })}
 }
 
 func (h *hosts) list() Node {

@@ -18,7 +18,8 @@ const (
 	siteLegend = `<i class="up lead"></i> leads <i class="up"></i> up <i class="silent"></i> silent ` +
 		`<i class="up drained"></i> drained <i class="unasked"></i> not asked: open the region`
 	groupHeadings = `<th>Group</th><th>Region</th><th class="number">Slack</th><th>Voters (<b>leader</b>, <s>absent</s>, +joining, ~witness)</th>` +
-		`<th class="number">Homes</th><th class="number">Records</th><th class="number">Failed over</th>`
+		`<th class="number">Homes</th><th class="number">Records</th><th class="number">Failed over</th>` +
+		`<th class="number">Ops/s</th><th class="number">Write (ms)</th><th class="number">Commit (ms)</th><th>From</th>`
 	poolHeadings = `<th>Pool</th><th class="number">Controllers</th><th class="number">Records</th>` +
 		`<th class="number">Awaiting an heir</th><th class="number">Spare capacity</th>`
 )
@@ -39,6 +40,8 @@ func (v *view) live() Node {
 		Section(H2(Text("Regions "), Span(Class("legend"), Raw(siteLegend))), Div(ID("regions"), Map(v.Regions, v.regionCard))),
 		Div(Class("columns"), v.groups(), v.failovers()),
 		Iff(len(v.Pools) > 0, v.pools),
+		Map(v.Pools, shares),
+		Iff(len(v.Realms) > 0, v.realms),
 		Map(v.Regions, func(r *kestrelv1.RegionStatus) Node {
 			return Iff(r.Name == v.Region, func() Node {
 				return Section(ID("sites"), H2(Text("Sites of "+r.Name)), Ul(Class("card"), Map(r.Sites, siteLine)))
@@ -69,7 +72,7 @@ func (v *view) regionCard(r *kestrelv1.RegionStatus) Node {
 		trouble = when(silent > 0, fmt.Sprint(silent, " silent"))
 	}
 	return A(Class("card"+when(r.Dark, " dark")+when(r.Name == v.Region, " chosen")), Href("?region="+url.QueryEscape(r.Name)),
-		H3(Text(r.Name+" "), Small(
+		H3(Text(r.Name), realmTag(r.Realm), Text(" "), Small(
 			Text(overview.Count(len(r.Sites), "site")),
 			If(trouble != "", Group{Text(", "), B(Class("bad"), Text(trouble))}),
 			If(r.Retiring, Text(", retiring")),
@@ -123,12 +126,13 @@ func groupRow(g *kestrelv1.GroupStatus) Node {
 		return Group{If(site == g.Witness, Text("~")), name, Text(" ")}
 	})
 	return Tr(
-		Td(Text(g.Name)), Td(Text(g.Region)),
+		Td(Text(g.Name), realmTag(g.Realm)), Td(Text(g.Region)),
 		Td(Class("number "+mood), Text(slack)),
 		Td(voters, Map(g.Joining, func(site string) Node { return Text("+" + site + " ") })),
 		Td(Class("number"), Title(strings.Join(g.Homes, " ")), If(len(g.Homes) > 0, Textf("%d", len(g.Homes)))),
 		number(when(g.HasCounts, fmt.Sprint(g.Records))),
 		number(when(g.HasCounts, fmt.Sprint(int64(g.FailoverRecords)))),
+		loadCells(g.Load),
 	)
 }
 

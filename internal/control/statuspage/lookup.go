@@ -5,18 +5,20 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/quantity"
 )
 
 const (
 	// lookupTimeout keeps a cell without a majority from holding up the page.
-	lookupTimeout = 4 * time.Second
+	lookupTimeout = 5 * time.Second
 	shownHosts    = 50
 )
 
@@ -27,6 +29,14 @@ type record struct {
 	Error string
 }
 
+// keyOf reads "subscribers 123" as the key of that ID in that key space. A home's name has no space.
+func keyOf(text string) string {
+	if space, id, found := strings.Cut(text, " "); found && !strings.Contains(space, "/") {
+		return limits.SpaceKey(space, strings.TrimSpace(id))
+	}
+	return text
+}
+
 func (p *Page) record(ctx context.Context, key string) *record {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
@@ -35,7 +45,7 @@ func (p *Page) record(ctx context.Context, key string) *record {
 		return &record{Error: status.Convert(err).Message()}
 	}
 	// The owner is worth showing even if the cell stops answering right now.
-	place, _ := p.Ownership.Locate(ctx, &kestrelv1.LocateRequest{Key: key})
+	place, _ := p.Ownership.Locate(ctx, &kestrelv1.LocateRequest{Key: key, Explain: true})
 	return &record{Record: got.Record, Place: place}
 }
 

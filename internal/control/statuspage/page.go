@@ -55,7 +55,7 @@ func (p *Page) serve(w http.ResponseWriter, r *http.Request, part func(*view) go
 		return
 	}
 	form := r.URL.Query()
-	v, err := p.gather(ctx, &view{Region: form.Get("region"), Key: strings.TrimSpace(form.Get("key")), Query: strings.TrimSpace(form.Get("query"))})
+	v, err := p.gather(ctx, &view{Region: form.Get("region"), Key: keyOf(strings.TrimSpace(form.Get("key"))), Query: strings.TrimSpace(form.Get("query"))})
 	if err != nil {
 		http.Error(w, status.Convert(err).Message(), http.StatusNotFound)
 		return

@@ -22,6 +22,7 @@ import (
 	"example.com/kestrel/internal/control/statuspage"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 const markup = `<img src=x onerror="document.title='ran'">`
@@ -45,6 +46,9 @@ func (f *fleet) Status(context.Context, *kestrelv1.StatusRequest) (*kestrelv1.St
 			At: "2030-01-01T12:00:02.000Z", Controller: "region r0", Controllers: []string{"a", "b"}, Records: 6500, Heirs: []string{markup}, TookMs: 1800,
 		}}
 	}
+	status.Pools = []*kestrelv1.PoolStatus{{Name: markup, Shares: []*kestrelv1.PoolShares{{
+		Region: "r1", Controllers: 9, Records: 900, Excess: 250, Extremes: []*kestrelv1.ControllerStatus{{Name: markup, Held: 350, Share: 100}},
+	}}}}
 	sites := map[string]*kestrelv1.SiteStatus{}
 	for r := range 15 {
 		region := &kestrelv1.RegionStatus{Name: fmt.Sprint("r", r), Dark: dark && r == 0}
@@ -58,6 +62,7 @@ func (f *fleet) Status(context.Context, *kestrelv1.StatusRequest) (*kestrelv1.St
 		g := &kestrelv1.GroupStatus{Name: placed.ID.String(), Region: placed.Region, Voters: placed.Voters, Homes: placed.Homes, Slack: 2}
 		if placed.ID.IsCell() {
 			g.Kind, g.HasCounts, g.Records = kestrelv1.GroupStatus_CELL, true, 6500
+			g.Load = &kestrelv1.CellLoad{OperationsPerSecond: 330, CommitMs: 83, WriteMs: float64(83 + placed.ID.RegionNumber())}
 		}
 		for _, site := range g.Voters {
 			sites[site].Reach = kestrelv1.SiteStatus_UP
@@ -77,6 +82,10 @@ func (f *fleet) Status(context.Context, *kestrelv1.StatusRequest) (*kestrelv1.St
 
 func (*fleet) Get(_ context.Context, request *kestrelv1.GetRequest) (*kestrelv1.GetResponse, error) {
 	return &kestrelv1.GetResponse{Record: &kestrelv1.Record{Key: request.Key, Owner: markup, Fence: 4711, Value: []byte("secret")}}, nil
+}
+
+func (*fleet) Locate(_ context.Context, request *kestrelv1.LocateRequest) (*kestrelv1.LocateResponse, error) {
+	return &kestrelv1.LocateResponse{Explanation: &kestrelv1.Explanation{From: "r2-s0", WriteMs: 206, Findings: []string{"It is " + request.Key}}}, nil
 }
 
 func (*fleet) Search(_ *kestrelv1.SearchRequest, stream grpc.ServerStreamingServer[kestrelv1.SearchPage]) error {
@@ -177,4 +186,10 @@ func TestABrowserSeesARegionGoDark(t *testing.T) {
 func TestABrowserSaysWhenItsNodeIsGone(t *testing.T) {
 	page := browse(t, serve(t, auth.Anyone, 1))
 	requireText(t, page, true, "All is well", `role="alert">`)
+}
+
+func TestThePageShowsAWritesWayTheSlowestCellsAndEachPoolsShares(t *testing.T) {
+	_, page := get(t, serve(t, auth.Anyone, 1)+"/?key=subscribers+123")
+	requireText(t, page, true, "takes about 206 ms", "It is "+limits.SpaceKey("subscribers", "123"), "cell-15-1<", ">98<", "a rebalance would move 250", "And 8 controllers")
+	requireText(t, page, false, markup, "cell-1-1<")
 }

@@ -6,5 +6,6 @@ import "example.com/kestrel/internal/wire"
 func (c *Cell) Status() *wire.ReplicaStatus {
 	status := c.Replica.Status()
 	status.FailingOver = c.now < c.burst.overAt || c.deals > 0
+	status.Traffic = c.Traffic()
 	return status
 }

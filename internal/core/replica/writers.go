@@ -36,7 +36,10 @@ type writers struct {
 
 // countWriter notes where a command came from. A drained site's writers are about to leave.
 func (r *Replica) countWriter(site string, command []byte) {
-	if attended, ok := r.machine.(Attended); ok && attended.Incidental(command) || r.Drained(site) {
+	if attended, ok := r.machine.(Attended); ok && attended.Incidental(command) {
+		return
+	}
+	if r.countOperations(site, command); r.Drained(site) {
 		return
 	}
 	if r.writers.commands == nil {

@@ -22,15 +22,19 @@ type Density struct {
 }
 
 // Count takes the command of a frame of routine writes.
-func (d *Density) Count(command []byte) {
+func (d *Density) Count(command []byte) { d.writes += CountOperations(command) }
+
+// CountOperations counts those of an encoded command, without decoding them.
+func CountOperations(command []byte) (operations int) {
 	for len(command) > 0 {
 		_, _, size := protowire.ConsumeField(command)
 		if size < 0 {
-			return
+			break
 		}
 		command = command[size:]
-		d.writes++
+		operations++
 	}
+	return operations
 }
 
 // Tick judges the writes so far, if they span a period.

@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -80,10 +79,7 @@ func (n *tenant) arrive() {
 	var sessions []*client.Session
 	for region := range n.Regions {
 		site := n.fleet[n.region(region)[0]]
-		c, err := client.Dial([]string{site.Addr}, client.WithTLS(n.cluster.TLS), client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			return n.stage.dial(ctx, n.Drill, addr)
-		}))
-		n.must(err)
+		c := n.clientAt(n.region(region)[0])
 		n.clients = append(n.clients, c)
 		session, err := c.Open(n.ctx, client.Controller{Name: "smf", Pool: "tenant", Capacity: 4 * tenantRecords, Work: func(_ context.Context, lease *client.Lease) {
 			n.mu.Lock()

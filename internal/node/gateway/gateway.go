@@ -75,6 +75,8 @@ type Config struct {
 	Incarnation func() (mark uint32, known bool)
 	// Format, if set, is the one that the fleet has turned on. The default is the newest.
 	Format func() replica.Format
+	// Explain, if set, answers a Locate that asks for it.
+	Explain reads.Explainer
 	// Maps, if set, tells feeds of new homes.
 	Maps reads.Maps
 	// ReadBytes and WatchBytes, if set, replace those shares of the node's memory.

@@ -16,7 +16,7 @@ import (
 func (g *Server) newReads() *reads.Server {
 	c := g.config
 	return reads.New(reads.Config{
-		Site: c.Site, Network: c.Network, Topology: c.Topology, Caller: c.Caller, Codec: c.Codec, Maps: c.Maps,
+		Site: c.Site, Network: c.Network, Topology: c.Topology, Caller: c.Caller, Codec: c.Codec, Maps: c.Maps, Explain: c.Explain,
 		Leaving: g.leaving, KnownCell: g.probed, Logger: c.Logger,
 		Incarnation: func(ctx context.Context) (uint32, error) {
 			mark, err := g.incarnation(ctx)

@@ -236,5 +236,9 @@ func (s *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (
 	}
 	voters, _ := s.config.Caller.Table().Voters(answer.cell)
 	realm, _ := s.realmOf(home, nil)
-	return &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: s.config.Caller.Leader(answer.cell), Voters: voters, Realm: realm}, nil
+	response := &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: s.config.Caller.Leader(answer.cell), Voters: voters, Realm: realm}
+	if request.Explain {
+		response.Explanation, err = s.explain(ctx, home, request.Key)
+	}
+	return response, err
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Incarnation func(context.Context) (uint32, error)
 	// KnownCell returns the cell that a client has named, if this node knows it.
 	KnownCell func(ctx context.Context, public uint64) (cell group.ID, known bool)
+	// Explain may be nil.
+	Explain Explainer
 	// Maps, if set, tells feeds of new homes.
 	Maps Maps
 	// ReadBytes is the memory of gets and lists, and WatchBytes that of watches and feeds.

@@ -23,6 +23,7 @@ type Writer struct {
 	batch   *pendingWrite
 
 	lastAt, lastTook time.Duration
+	lastSync         time.Duration
 }
 
 // pendingWrite is one that is not synced yet, and what may happen only after it.
@@ -82,7 +83,9 @@ func (w *Writer) Flush() {
 }
 
 func (w *Writer) submit(write Write, pending *pendingWrite) {
+	givenAt := w.now
 	w.save(write, func() {
+		w.lastSync = w.now - givenAt
 		w.pending = w.pending[1:]
 		w.lastAt = w.now
 		w.lastTook = w.now - pending.since
@@ -115,3 +118,6 @@ func (w *Writer) Age() time.Duration {
 
 // Last says when the last write finished, and how long it took.
 func (w *Writer) Last() (at, took time.Duration) { return w.lastAt, w.lastTook }
+
+// LastSync is the disk's own part of that, without the wait in a batch.
+func (w *Writer) LastSync() time.Duration { return w.lastSync }
