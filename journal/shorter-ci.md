@@ -23,6 +23,22 @@ We also left the order of the cases alone. Starting the longest first would shor
 
 `.ci/run quick` is the first phase, less the models and the compiling, and then the tests of the changed packages. It has not been timed on eight cores.
 
+### The second cut
+
+A later run took 56 minutes: the cases 1,116 s, the drills 836 s and the audits 734 s. Each gain below is counted from the times of its parts, and no whole run was timed for it.
+
+| Change | What it gains |
+|---|---|
+| Twenty drills [leave for their twins](checking-the-twins.md) | They were 20 of the 65 drills, and nine of them took seven cores each |
+| The cases of `density` run three at a time on 32 cores, each on four of its own | The seven took 470 s in turn, with 28 cores idle. Three lanes need about 170 s. All passed on four cores while other work used the rest of the machine |
+| The other tests of whole fleets join the drills' queue | They began only after the last drill had ended, and one of them takes over two minutes |
+| The tests on virtual time all start together | Seven of them ran in turn, one for a minute on one core |
+| The step `tests` leaves out the drills' package | Two drills, a rehearsal and nine runs on virtual time were repeats, and crowded tests that run in real time |
+| All of CI builds with `-trimpath` | The cases build old releases so, and compiled every library again on a lane that another case was using |
+
+**Left alone.** The one case of `overload` keeps the whole machine for its 114 s, since it measures how busy its cores are.
+Three audits still run at once, and nothing beside them. Four would save about three minutes, but add the kind of crowding that has failed CI before.
+
 ## The holes
 
 **A new commit drew other cases,** and so dropped one that had failed 95 times in 100. The last release now draws the 40, from its own tree.
