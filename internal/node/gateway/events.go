@@ -205,7 +205,7 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 	case answer.Code != wire.Code_OK:
 		s.stopReading(l)
 	default:
-		noteInheritance(answer.Grants)
+		s.server.inheritances.note(l.cell, answer.Grants)
 		r.position, r.early, r.owedSince = answer.Position, false, time.Time{}
 		events := &kestrelv1.EventsResponse{Cursor: s.cursor(l.cell, l.attachment, answer.Position), Events: s.translate(l, answer.Grants)}
 		if answer.ChecksStandby && s.checksApart {

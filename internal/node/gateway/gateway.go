@@ -99,9 +99,10 @@ type Server struct {
 	leaving context.Context
 	leave   context.CancelFunc
 	// busy counts the operations and renewal streams that a stopping node waits for.
-	busy   atomic.Int64
-	scouts scouts
-	memory *writeMemory
+	busy         atomic.Int64
+	scouts       scouts
+	inheritances inheritances
+	memory       *writeMemory
 	// seats shares maxSessions among identities.
 	seats *budget.Pool
 	// presented shares maxPresented, and pursuits maxPursuits.

@@ -41,7 +41,8 @@ func (s *session) noteBlocked(overdue []group.ID, now time.Time) {
 	s.blocked = nil
 	told := false
 	for cell, l := range s.links {
-		if !l.attached() || !slices.Contains(overdue, cell) && l.owedFor(now) < permit.OverdueAfter {
+		unserved := s.misses(l, now) && l.owedFor(now) >= permit.OverdueAfter
+		if !l.attached() || !slices.Contains(overdue, cell) && !unserved {
 			continue
 		}
 		s.blocked = append(s.blocked, s.incarnation.public(cell))

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/permit"
 	"example.com/kestrel/internal/core/strain"
+	"example.com/kestrel/internal/wire"
 )
 
 // lookout has a hundred sessions, which renew twice a second.
@@ -70,6 +73,18 @@ func TestOnlySessionsWithLeasesToLoseScoutTogether(t *testing.T) {
 	require.Equal(t, mostScouts, (&session{}).scoutsFor(&link{holds: true}), "an owner")
 	require.Equal(t, mostScouts, (&session{renewedAt: time.Now()}).scoutsFor(&link{reading: owed}), "an heir")
 	require.Equal(t, 1, (&session{shared: true}).scoutsFor(&link{holds: true}), "no neighbour has time")
+}
+
+func TestAnHeirThatWaitsForItsTurnInABurstMissesNothing(t *testing.T) {
+	s, now := &session{server: &Server{}}, time.Now()
+	l := &link{cell: 1, reading: &reading{owedSince: now.Add(-time.Minute)}}
+	page := slices.Repeat([]*wire.Grant{{Kind: wire.Grant_GRANTED}}, fewGrants+1)
+	s.server.inheritances.note(2, page)
+	s.server.inheritances.note(1, page[:1])
+	require.True(t, s.misses(l, now), "another cell's burst, or a handoff, is no excuse")
+	s.server.inheritances.note(1, page)
+	require.False(t, s.misses(l, now))
+	require.True(t, s.misses(l, time.Now().Add(permit.OverdueAfter)), "the pages have stopped")
 }
 
 func TestAStarvedNodeIsOnlySlowIfNoOtherWouldDoBetter(t *testing.T) {

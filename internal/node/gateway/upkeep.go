@@ -45,7 +45,7 @@ func (s *session) upkeep(overdue []group.ID, now time.Time) {
 	for home, m := range s.moves {
 		s.pursue(home, m)
 	}
-	s.tellOwing()
+	s.tellOwing(now)
 	s.noteBlocked(overdue, now)
 	s.adjustOffers(now)
 	for _, l := range s.links {
@@ -57,10 +57,10 @@ func (s *session) upkeep(overdue []group.ID, now time.Time) {
 }
 
 // tellOwing keeps a session from earning permits in cells whose grants do not reach it.
-func (s *session) tellOwing() {
+func (s *session) tellOwing(now time.Time) {
 	var owing []group.ID
 	for cell, l := range s.links {
-		if l.reading != nil && !l.reading.owedSince.IsZero() {
+		if s.misses(l, now) {
 			owing = append(owing, cell)
 		}
 	}
