@@ -30,6 +30,9 @@ const (
 	RenewalMessage_ASKED  RenewalMessage_Load = 1
 	RenewalMessage_SHORT  RenewalMessage_Load = 2
 	RenewalMessage_SPARE  RenewalMessage_Load = 3
+	// A node that serves another site's controllers asks that site, which answers only if its machine is full.
+	RenewalMessage_ASKED_FOR_CONTROLLERS RenewalMessage_Load = 4
+	RenewalMessage_FULL                  RenewalMessage_Load = 5
 )
 
 // Enum value maps for RenewalMessage_Load.
@@ -39,12 +42,16 @@ var (
 		1: "ASKED",
 		2: "SHORT",
 		3: "SPARE",
+		4: "ASKED_FOR_CONTROLLERS",
+		5: "FULL",
 	}
 	RenewalMessage_Load_value = map[string]int32{
-		"UNSAID": 0,
-		"ASKED":  1,
-		"SHORT":  2,
-		"SPARE":  3,
+		"UNSAID":                0,
+		"ASKED":                 1,
+		"SHORT":                 2,
+		"SPARE":                 3,
+		"ASKED_FOR_CONTROLLERS": 4,
+		"FULL":                  5,
 	}
 )
 
@@ -728,7 +735,9 @@ type RenewalMessage struct {
 	Sponsor  *SponsorMessage        `protobuf:"bytes,1,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
 	Barriers []*Barrier             `protobuf:"bytes,60,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	// A node that is short of time asks its neighbours whether they are too. One of 0.7.0 does not answer.
-	Load          RenewalMessage_Load `protobuf:"varint,70,opt,name=load,proto3,enum=kestrel.wire.RenewalMessage_Load" json:"load,omitempty"`
+	Load RenewalMessage_Load `protobuf:"varint,70,opt,name=load,proto3,enum=kestrel.wire.RenewalMessage_Load" json:"load,omitempty"`
+	// With FULL: the longest wait that the sender has lately seen or expects.
+	WaitMs        uint32 `protobuf:"varint,71,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +791,13 @@ func (x *RenewalMessage) GetLoad() RenewalMessage_Load {
 		return x.Load
 	}
 	return RenewalMessage_UNSAID
+}
+
+func (x *RenewalMessage) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
 }
 
 // Confirmation is what a node's holder tells its gateway of one session in one cell.
@@ -1104,17 +1120,20 @@ const file_wire_permit_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x17\n" +
 	"\aleft_ms\x18\x04 \x03(\rR\x06leftMs\x12\x1b\n" +
-	"\tserved_ms\x18\x05 \x03(\rR\bservedMs\"\xe7\x01\n" +
+	"\tserved_ms\x18\x05 \x03(\rR\bservedMs\"\xa5\x02\n" +
 	"\x0eRenewalMessage\x126\n" +
 	"\asponsor\x18\x01 \x01(\v2\x1c.kestrel.wire.SponsorMessageR\asponsor\x121\n" +
 	"\bbarriers\x18< \x03(\v2\x15.kestrel.wire.BarrierR\bbarriers\x125\n" +
-	"\x04load\x18F \x01(\x0e2!.kestrel.wire.RenewalMessage.LoadR\x04load\"3\n" +
+	"\x04load\x18F \x01(\x0e2!.kestrel.wire.RenewalMessage.LoadR\x04load\x12\x17\n" +
+	"\await_ms\x18G \x01(\rR\x06waitMs\"X\n" +
 	"\x04Load\x12\n" +
 	"\n" +
 	"\x06UNSAID\x10\x00\x12\t\n" +
 	"\x05ASKED\x10\x01\x12\t\n" +
 	"\x05SHORT\x10\x02\x12\t\n" +
-	"\x05SPARE\x10\x03\"\xf3\x01\n" +
+	"\x05SPARE\x10\x03\x12\x19\n" +
+	"\x15ASKED_FOR_CONTROLLERS\x10\x04\x12\b\n" +
+	"\x04FULL\x10\x05\"\xf3\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +

@@ -17,6 +17,8 @@ type session struct {
 	id     uint64
 	ttl    time.Duration
 	origin string
+	// waitsAtHome is what its own site expects, if that is another node on a full machine.
+	waitsAtHome waits
 	life   life
 	// All its renewals have been sent in rounds after afterRound.
 	afterRound uint64

@@ -1,6 +1,9 @@
 package permit
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A pressed node asks for patience before it is late, and not after: a stall holds up the very renewal that would ask.
 //
@@ -57,6 +60,26 @@ func (h *Holder) ExpectWaits(now, longest, expected time.Duration) {
 	h.waits.note(now, longest)
 	h.waits.expected = expected
 	h.waits.pressedUntil = now + touchEvery
+}
+
+// Origins lists the sites whose controllers have their sessions at this node.
+func (h *Holder) Origins() (sites []string) {
+	for _, s := range h.sessions {
+		if !s.guest && !slices.Contains(sites, s.origin) {
+			sites = append(sites, s.origin)
+		}
+	}
+	return sites
+}
+
+// ExpectWaitsAt says that another site's machine is full, and its work waits for so long. Its controllers have left
+// their slow node but not that machine, so they keep the patience that they had there. A full machine answers late.
+func (h *Holder) ExpectWaitsAt(now time.Duration, origin string, wait time.Duration) {
+	for _, s := range h.sessions {
+		if s.origin == origin {
+			s.waitsAtHome = waits{pressedUntil: now + permitTime, expected: wait}
+		}
+	}
 }
 
 // ShareLateness says that the node's neighbours are as late as it is. Its sessions then ask for at least the period that lets them renew half as often.

@@ -53,3 +53,18 @@ func TestANewPanelHasNotWaitedForTheRenewalsBeforeIt(t *testing.T) {
 	fresh.echoed = 10
 	require.False(t, s.noteAnswers(now+period), "its first answers count as late")
 }
+
+func TestAControllerThatLeavesItsNodeOnAFullMachineKeepsItsPatience(t *testing.T) {
+	const ttl, moved, local = 1700 * time.Millisecond, 7, 8
+	h := NewHolder(nil, nil, rand.New(rand.NewPCG(1, 2)))
+	h.Open(time.Second, moved, ttl, "full")
+	h.Open(time.Second, local, ttl, "own")
+	require.Equal(t, []string{"full", "own"}, h.Origins())
+	h.ExpectWaitsAt(time.Second, "full", 300*time.Millisecond)
+	h.Renew(time.Second, moved, 1, Blockage{})
+	h.Renew(time.Second, local, 1, Blockage{})
+	require.Equal(t, 2400*time.Millisecond, h.Grace(time.Second, moved))
+	require.Zero(t, h.Grace(time.Second, local))
+	h.Renew(time.Second+permitTime, moved, 2, Blockage{})
+	require.Zero(t, h.Grace(time.Second+permitTime, moved), "its site has not answered since")
+}

@@ -8,6 +8,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// asksOriginsEvery is how often a node asks after the machines of other sites' controllers.
+const asksOriginsEvery = 2 * time.Second
+
 // compare keeps up with how the node fares beside its neighbours. It runs as sessions renew, so a node with none asks nothing.
 func (p *holder) compare(now time.Duration) {
 	reading := threads.Strain()
@@ -15,6 +18,14 @@ func (p *holder) compare(now time.Duration) {
 	if p.neighbours.Asks(now) {
 		for _, site := range p.host.Topology().StandIns(p.host.Site) {
 			p.ToNode(site.Name, &wire.RenewalMessage{Load: wire.RenewalMessage_ASKED})
+		}
+	}
+	if now >= p.asksOriginsAt {
+		p.asksOriginsAt = now + asksOriginsEvery
+		for _, site := range p.core.Origins() {
+			if site != p.host.Site {
+				p.ToNode(site, &wire.RenewalMessage{Load: wire.RenewalMessage_ASKED_FOR_CONTROLLERS})
+			}
 		}
 	}
 	if p.neighbours.Shared(now) {
@@ -26,17 +37,25 @@ func (p *holder) compare(now time.Duration) {
 }
 
 // hearLoad takes a neighbour's question or answer.
-func (p *holder) hearLoad(now time.Duration, from string, load wire.RenewalMessage_Load) {
-	if load != wire.RenewalMessage_ASKED {
-		p.neighbours.Hear(now, from, load == wire.RenewalMessage_SHORT)
-		return
+func (p *holder) hearLoad(now time.Duration, from string, message *wire.RenewalMessage) {
+	switch message.Load {
+	case wire.RenewalMessage_ASKED:
+		p.neighbours.Note(now, threads.Strain(), p.core.Late(now))
+		answer := wire.RenewalMessage_SPARE
+		if p.neighbours.Short(now) {
+			answer = wire.RenewalMessage_SHORT
+		}
+		p.ToNode(from, &wire.RenewalMessage{Load: answer})
+	case wire.RenewalMessage_ASKED_FOR_CONTROLLERS:
+		if reading := threads.Strain(); reading.Full {
+			wait := max(reading.Longest, reading.Expected())
+			p.ToNode(from, &wire.RenewalMessage{Load: wire.RenewalMessage_FULL, WaitMs: uint32(wait.Milliseconds())})
+		}
+	case wire.RenewalMessage_FULL:
+		p.core.ExpectWaitsAt(now, from, time.Duration(message.WaitMs)*time.Millisecond)
+	default:
+		p.neighbours.Hear(now, from, message.Load == wire.RenewalMessage_SHORT)
 	}
-	p.neighbours.Note(now, threads.Strain(), p.core.Late(now))
-	answer := wire.RenewalMessage_SPARE
-	if p.neighbours.Short(now) {
-		answer = wire.RenewalMessage_SHORT
-	}
-	p.ToNode(from, &wire.RenewalMessage{Load: answer})
 }
 
 func (p *holder) shared() bool {

@@ -113,7 +113,7 @@ func (r *Renewals) receive(from string, payload []byte) {
 		return
 	}
 	if message.Load != wire.RenewalMessage_UNSAID {
-		r.holder.with(func(now time.Duration) { r.holder.hearLoad(now, from, message.Load) })
+		r.holder.with(func(now time.Duration) { r.holder.hearLoad(now, from, message) })
 		return
 	}
 	if message.Sponsor == nil {
