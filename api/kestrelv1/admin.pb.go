@@ -1076,8 +1076,10 @@ type Forecast struct {
 	Bearable bool `protobuf:"varint,2,opt,name=bearable,proto3" json:"bearable,omitempty"`
 	// What sets that time, in words.
 	Limit string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// What is short, in words. It is empty if the loss is bearable.
-	Shortages     []string `protobuf:"bytes,4,rep,name=shortages,proto3" json:"shortages,omitempty"`
+	// What is short, in words.
+	Shortages []string `protobuf:"bytes,4,rep,name=shortages,proto3" json:"shortages,omitempty"`
+	// If nothing is known to be short: why the loss may yet take much longer, in words. It then does not count as bearable.
+	Unknowns      []string `protobuf:"bytes,5,rep,name=unknowns,proto3" json:"unknowns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1138,13 @@ func (x *Forecast) GetLimit() string {
 func (x *Forecast) GetShortages() []string {
 	if x != nil {
 		return x.Shortages
+	}
+	return nil
+}
+
+func (x *Forecast) GetUnknowns() []string {
+	if x != nil {
+		return x.Unknowns
 	}
 	return nil
 }
@@ -3547,13 +3556,14 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\v\n" +
 	"\aDELAYED\x10\x02\x12\v\n" +
-	"\aLACKING\x10\x03\"{\n" +
+	"\aLACKING\x10\x03\"\x97\x01\n" +
 	"\bForecast\x12\x1f\n" +
 	"\vfailover_ms\x18\x01 \x01(\rR\n" +
 	"failoverMs\x12\x1a\n" +
 	"\bbearable\x18\x02 \x01(\bR\bbearable\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x1c\n" +
-	"\tshortages\x18\x04 \x03(\tR\tshortages\"\xef\x03\n" +
+	"\tshortages\x18\x04 \x03(\tR\tshortages\x12\x1a\n" +
+	"\bunknowns\x18\x05 \x03(\tR\bunknowns\"\xef\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +

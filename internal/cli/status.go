@@ -154,7 +154,9 @@ func writeForecasts(table io.Writer, regions []*kestrelv1.RegionStatus) {
 	for _, region := range regions {
 		if forecast := region.Forecast; forecast != nil {
 			bearable := "yes"
-			if !forecast.Bearable {
+			if len(forecast.Unknowns) > 0 {
+				bearable = "unknown"
+			} else if !forecast.Bearable {
 				bearable = "no"
 			}
 			fmt.Fprintf(table, "%s%s\t%s\t%s\t%s\n", header, region.Name, overview.About(forecast), bearable, overview.Why(forecast))

@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -38,7 +39,9 @@ func describePlacement(status *kestrelv1.StatusResponse, s *survey) {
 		region.Placed = surveys[region.Quorum].GetMeasured() && region.VotersToMove == 0
 		region.CellsToAdd, region.HomesToMove = surveys[region.Quorum].GetCellsToAdd(), surveys[region.Quorum].GetHomesToMove()
 		region.Arranged = surveys[region.Quorum].GetForeseen() && region.CellsToAdd+region.HomesToMove == 0
-		if forecast := planner.Forecast(region.Name, pooledIn(s, region.Name)); forecast != nil && !region.Dark {
+		held, silent := pooledIn(s, region.Name)
+		if forecast := planner.Forecast(region.Name, held); forecast != nil && !region.Dark {
+			forecast.Unknown += silent
 			region.Forecast = describeForecast(forecast)
 		}
 	}
@@ -52,16 +55,20 @@ func seatedOrder(g surveyed) []string {
 	return g.Desired
 }
 
-// pooledIn counts, in each cell, the records that would go to heirs after the loss of a region.
-func pooledIn(s *survey, region string) map[group.ID]uint64 {
-	held := map[group.ID]uint64{}
+// pooledIn counts, in each cell, the records that would go to heirs after the loss of a region. It also counts that region's cells that have not said.
+func pooledIn(s *survey, region string) (held map[group.ID]uint64, silent int) {
+	held = map[group.ID]uint64{}
 	for _, g := range s.groups {
-		cell := cellProspects{census: census{Stats: g.stats}}
+		stats := cmp.Or(g.stats, s.firstStats[g.ID])
+		if stats == nil && g.ID.IsCell() && !g.Creating && g.Region == region {
+			silent++
+		}
+		cell := cellProspects{census: census{Stats: stats}}
 		if _, pooled := cell.count(func(site string) bool { return s.fleet.RegionOf(site) == region }); pooled > 0 {
 			held[g.ID] = uint64(pooled)
 		}
 	}
-	return held
+	return held, silent
 }
 
 func describeForecast(f *placement.Forecast) *kestrelv1.Forecast {
@@ -89,16 +96,33 @@ func describeForecast(f *placement.Forecast) *kestrelv1.Forecast {
 			out.Shortages = append(out.Shortages, fmt.Sprintf("the regions that take over lack %.1f cores for its load", math.Ceil(10*amount)/10))
 		}
 	}
-	out.Bearable = len(out.Shortages) == 0
+	if len(out.Shortages) == 0 {
+		out.Unknowns = describeUnknowns(f)
+	}
+	out.Bearable = len(out.Shortages)+len(out.Unknowns) == 0
 	return out
+}
+
+func describeUnknowns(f *placement.Forecast) (unknowns []string) {
+	if f.Unknown > 0 {
+		unknowns = append(unknowns, fmt.Sprintf("too little is known of %d of its cells", f.Unknown))
+	}
+	if len(f.Crowded) > 0 {
+		unknowns = append(unknowns, fmt.Sprintf("machines are over 80%% busy at %d of the voters that it needs, such as %s", len(f.Crowded), f.Crowded[0]))
+	}
+	return unknowns
 }
 
 // About is a forecast's time, no more exactly than it is known.
 func About(f *kestrelv1.Forecast) string {
-	return fmt.Sprintf("about %.0f s", math.Max(float64(f.GetFailoverMs())/1000, 1))
+	seconds := math.Max(float64(f.GetFailoverMs())/1000, 1)
+	if len(f.GetUnknowns()) > 0 {
+		return fmt.Sprintf("%.0f s or more", seconds)
+	}
+	return fmt.Sprintf("about %.0f s", seconds)
 }
 
 // Why is the rest of a forecast, in words.
 func Why(f *kestrelv1.Forecast) string {
-	return strings.Join(append(slices.Clone(f.GetShortages()), f.GetLimit()), "; ")
+	return strings.Join(slices.Concat(f.GetShortages(), f.GetUnknowns(), []string{f.GetLimit()}), "; ")
 }

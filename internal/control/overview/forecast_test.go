@@ -67,6 +67,26 @@ func TestTheForecastNamesWhatIsShort(t *testing.T) {
 	require.Contains(t, Why(cramped), "of disk")
 }
 
+func TestTheForecastCountsTheCalmAndSaysWhenItCannotKnow(t *testing.T) {
+	withheld := func(cores float32, from int) (*kestrelv1.Forecast, []string) {
+		return forecastOf(5000, func(site *wire.Survey_Site, rank int) {
+			if rank == from {
+				site.Withheld = cores
+			}
+		})
+	}
+	idle, _ := withheld(0, 4)
+	crowded, voters := withheld(1.2, 4)
+	require.Greater(t, crowded.FailoverMs, idle.FailoverMs+500)
+	require.False(t, crowded.Bearable)
+	require.Contains(t, About(crowded), "or more")
+	require.Contains(t, Why(crowded), "over 80% busy at 1 of the voters that it needs, such as "+voters[4])
+
+	witness, _ := withheld(1.2, 5)
+	require.True(t, witness.Bearable)
+	require.InDelta(t, idle.FailoverMs, witness.FailoverMs, 100)
+}
+
 func TestThereIsNoForecastWithoutMeasurements(t *testing.T) {
 	forecast, _ := forecastOf(30000, func(site *wire.Survey_Site, rank int) {
 		if rank == 2 {

@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/mapcache"
 	"example.com/kestrel/internal/net/route"
 	"example.com/kestrel/internal/wire"
@@ -52,6 +53,8 @@ type survey struct {
 	atlas  directory.Atlas
 	fleet  *topology.Topology
 	groups []surveyed
+	// firstStats has what cells said at first, which is recent enough for the forecast.
+	firstStats map[group.ID]*wire.Stats
 	// paths holds how each probed site answered.
 	paths     map[string]probe.Paths
 	obstacles []string
@@ -88,6 +91,10 @@ func (o *Observer) look(sites []string) *survey {
 		s.paths[sites[i]] = paths
 	}
 	first.Wait()
+	s.firstStats = map[group.ID]*wire.Stats{}
+	for _, g := range s.groups {
+		s.firstStats[g.ID] = g.stats
+	}
 	if o.Maps.Atlas().Root().GetVersion() != s.atlas.Root().GetVersion() {
 		// The founding has gone on, or the node has learned that it is long over.
 		s.obstacles = nil

@@ -21,7 +21,7 @@ const (
 	// The steward must itself have seen an absence for so long. That gives voters that return
 	// together, as after a split, time to all be heard.
 	confirmAway, confirmMissed = 3 * time.Second, 1500 * time.Millisecond
-	// fullAfter is how long a site may be unable to work for lack of disk.
+	// fullAfter is how long a voter may be unable to work for lack of disk.
 	fullAfter = 20 * time.Second
 	// stuckAfter is how long a site that is heard may take to catch up and vote.
 	stuckAfter = 10 * time.Minute
@@ -39,6 +39,8 @@ type absence struct {
 	silence          time.Duration
 	// fullSince is when its disk was first seen to be used up, or zero.
 	fullSince time.Time
+	// refuses says that it was to join, and has no room for its copy.
+	refuses bool
 	// exposes says that the group has a bare majority of its desired voters, and light that it has little to copy.
 	exposes, light bool
 }
@@ -62,7 +64,7 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 					a.silence = time.Duration(peer.SilentMs) * time.Millisecond
 				}
 				if status.Peers[at].Exhausted {
-					a.fullSince = cmp.Or(old[s].fullSince, v.now)
+					a.fullSince, a.refuses = cmp.Or(old[s].fullSince, v.now), !status.Peers[at].Voter && !slices.Contains(quorum.Voters, site)
 				}
 			} else if scout.watch(site); !scout.answers(v.now, site) {
 				a.silence = v.now.Sub(a.since)
@@ -84,7 +86,7 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 func (all absences) away(now time.Time, s seat) bool {
 	a, absent := all[s]
 	lasted := func(since time.Time, period time.Duration) bool { return !since.IsZero() && now.Sub(since) >= period }
-	return absent && (lasted(a.awaySince, confirmAway) || lasted(a.fullSince, fullAfter) || lasted(a.since, stuckAfter))
+	return absent && (a.refuses || lasted(a.awaySince, confirmAway) || lasted(a.fullSince, fullAfter) || lasted(a.since, stuckAfter))
 }
 
 func (all absences) missed(now time.Time, s seat) bool {

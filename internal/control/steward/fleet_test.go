@@ -118,7 +118,7 @@ func (f *fleet) follow(id group.ID) {
 	}
 	next := slices.Clone(g.voters)
 	for _, site := range g.desired {
-		if f.now.Sub(g.desiredAt) >= catchUpTime && f.up(site) && !slices.Contains(next, site) {
+		if f.now.Sub(g.desiredAt) >= catchUpTime && f.up(site) && !f.full[site] && !slices.Contains(next, site) {
 			if leaving := slices.IndexFunc(next, func(site string) bool { return !slices.Contains(g.desired, site) }); leaving >= 0 {
 				next = slices.Delete(next, leaving, leaving+1)
 			}

@@ -68,6 +68,22 @@ func TestAVoterWhoseDiskIsUsedUpIsReplaced(t *testing.T) {
 	require.NotContains(t, g.voters, full)
 }
 
+func TestANewcomerThatRefusesItsCopyIsReplacedAtOnce(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 8))
+	g := f.groups[firstCell]
+	dead := g.voters[1]
+	f.stop(dead)
+	for slices.Contains(g.desired, dead) {
+		f.run(passPeriod)
+	}
+	newcomer := g.desired[slices.IndexFunc(g.desired, func(site string) bool { return !slices.Contains(g.voters, site) })]
+	f.full = map[string]bool{newcomer: true}
+	f.run(2 * passPeriod)
+	require.NotContains(t, g.desired, newcomer)
+	f.run(catchUpTime + passPeriod)
+	require.Len(t, f.able(firstCell), 5)
+}
+
 func TestTheReserveHoldsTheSecondCopyOfASmallerReplica(t *testing.T) {
 	s := newScout()
 	s.diskSpace["used"] = &wire.Echo_Room{Free: 100, Reserve: 60, Largest: 30}

@@ -17,6 +17,8 @@ const (
 	dearEvent, cheapest = 540e-6, 0.25
 	// A site at rest costs as much as so many events a second.
 	siteRate = 100
+	// The calm's work goes on through a failover, and yields only this share of a machine to it.
+	yieldedShare = 0.1
 )
 
 // Resource is something that a fleet can be short of.
@@ -40,22 +42,29 @@ type Forecast struct {
 	Site, Region string
 	// Lacking is what the others lack to carry on for good: cores, or bytes.
 	Lacking map[Resource]float64
+	// Unknown counts the cells that were left out. Crowded has the needed voters whose machines have little to spare. Such a
+	// machine's work also grows with its lateness, which no figure of the calm shows. With either, Gap is only the least.
+	Unknown int
+	Crowded []string
 }
 
 // Forecast works out the loss of a region whose controllers hold so many records in each cell. It
-// returns nil if they hold none, or if too little is known of a cell or of its voters.
+// returns nil if they hold none, or if too little is known of all those cells or their voters.
 func (p *Planner) Forecast(lost string, held map[group.ID]uint64) *Forecast {
 	w := p.waits
 	if !w.known() || len(held) == 0 {
 		return nil
 	}
-	l := newLoss(p, lost)
+	l, unknown := newLoss(p, lost), 0
 	for _, id := range slices.Sorted(maps.Keys(held)) {
 		if !l.add(id, held[id]) {
-			return nil
+			unknown++
 		}
 	}
-	f := &Forecast{Lacking: l.lacking()}
+	if unknown == len(held) {
+		return nil
+	}
+	f := &Forecast{Lacking: l.lacking(), Unknown: unknown}
 	burst := l.slowestCell(f)
 	for _, region := range slices.Sorted(maps.Keys(l.inherited)) {
 		if took := l.heirsTime(region); took > burst {
@@ -65,7 +74,7 @@ func (p *Planner) Forecast(lost string, held map[group.ID]uint64) *Forecast {
 	// The heirs get their grants when the owners' leases are surely over, and their first writes then take a commit.
 	timers := p.fleet.Settings.SessionTTL() + l.roundTrip
 	if f.Gap = timers + time.Duration(burst*float64(time.Second)); f.Gap < timers+timers/4 {
-		f.Limit, f.Site, f.Region = Timers, "", ""
+		f.Limit, f.Site, f.Region, f.Crowded = Timers, "", "", nil
 	}
 	return f
 }
@@ -109,10 +118,9 @@ func newLoss(p *Planner, lost string) *loss {
 
 // add counts one cell's part, and reports whether it could.
 func (l *loss) add(id group.ID, held uint64) bool {
-	w, voters := l.waits, l.placed[id]
+	w, voters := l.waits, group.Full(l.placed[id])
 	survivors := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return l.fleet.RegionOf(site) == l.lost })
-	// An even number of voters does without one that is lost.
-	needed := (len(voters) + 1) / 2
+	needed := len(voters)/2 + 1
 	if w.cells[id] == nil || len(survivors) < needed || slices.ContainsFunc(survivors, func(site string) bool { return w.machines[site] == nil }) {
 		return false
 	}
@@ -131,6 +139,11 @@ func (l *loss) add(id group.ID, held uint64) bool {
 	return true
 }
 
+// pace is the cores that a machine has for the burst.
+func (l *loss) pace(m *machine) float64 {
+	return max(m.available-m.calm+l.freed[m], 0) + yieldedShare*m.available
+}
+
 // heirsOn adds up the work of the heirs on a machine, if each region's is shared evenly among its sites.
 func (l *loss) heirsOn() map[*machine]float64 {
 	work := map[*machine]float64{}
@@ -143,12 +156,12 @@ func (l *loss) heirsOn() map[*machine]float64 {
 	return work
 }
 
-// slowestCell returns the seconds that the last cell's voters need, and names the one that it waits for.
+// slowestCell returns the seconds that the last cell's voters need, and names the one that it waits for and those that are crowded.
 func (l *loss) slowestCell(f *Forecast) (longest float64) {
 	heirs := l.heirsOn()
 	timeAt := func(site string) (float64, Resource) {
 		m := l.waits.machines[site]
-		computing := (l.work[m] + heirs[m]) / m.pace(-l.freed[m])
+		computing := (l.work[m] + heirs[m]) / l.pace(m)
 		if m.link > 0 && l.bytes[m]/m.link > computing {
 			return l.bytes[m] / m.link, Link
 		}
@@ -165,6 +178,11 @@ func (l *loss) slowestCell(f *Forecast) (longest float64) {
 		if took, limit := timeAt(site); took > longest {
 			longest, f.Limit, f.Site = took, limit, site
 		}
+		for _, site := range quickest[:l.needed[i]] {
+			if m := l.waits.machines[site]; m.available-m.calm+l.freed[m] < shortShare*m.cores && !slices.Contains(f.Crowded, site) {
+				f.Crowded = append(f.Crowded, site)
+			}
+		}
 	}
 	return longest
 }
@@ -173,7 +191,7 @@ func (l *loss) slowestCell(f *Forecast) (longest float64) {
 func (l *loss) heirsTime(region string) float64 {
 	work, pace := l.inherited[region], 0.0
 	for _, m := range l.waits.machinesOf(region) {
-		work, pace = work+l.work[m], pace+m.pace(-l.freed[m])
+		work, pace = work+l.work[m], pace+l.pace(m)
 	}
 	return work / pace
 }
@@ -207,7 +225,7 @@ func (l *loss) lacking() map[Resource]float64 {
 func (l *loss) addReplicas(lacks map[Resource]float64) {
 	w := l.waits
 	for id, voters := range l.placed {
-		for _, site := range voters {
+		for _, site := range group.Full(voters) {
 			if l.fleet.RegionOf(site) == l.lost {
 				lacks[Memory], lacks[Disk] = lacks[Memory]+float64(w.cells[id].GetKeys()), lacks[Disk]+float64(w.cells[id].GetBytes())
 			}
