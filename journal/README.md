@@ -116,6 +116,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Quick repair](quick-repair.md): all rescues at once, and copies that yield, resume and come from near by.
 - [Six voters, of which one may be benched](six-voters.md): the default, and a burst that leaves its slowest survivor behind.
 - [Placing voters by what machines have](placing-by-capacity.md): one sum, slow machines, and the forecast of a region's loss.
+- [Fewer moves, and more even regions](fewer-moves.md): why the grown fleet never came to rest, and far voters' detours.
 - [Choosing voters in a large region](ranking-candidates.md): a planner that is not quadratic.
 - [Repairing groups, and spreading the maps](repair.md): replacing lost voters.
 - [News of voters](news-of-voters.md): why a fleet that keeps moving voters no longer tells every node at once.

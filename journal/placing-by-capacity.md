@@ -90,7 +90,7 @@ Scaling by cores for each write made a lightly loaded fleet look slow, since mos
 
 ## Left
 
-- Voters move even while cells grow quickly, as in a bulk load. Waiting for that to end would save most of the copies above, but they would then all be of full cells.
+[Fewer moves](fewer-moves.md) has what came next.
+
 - A link's capacity is known only where the kernel gives its speed, and plays no part in the sum. BBR's estimate would be a better source.
-- Voters move only within their region. Which regions a cell uses goes by round trips and numbers of sites, not by what they have to spare.
 - Evening out counts is still a rule of its own. It may act only where the sum does not rise.
