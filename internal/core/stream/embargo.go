@@ -28,6 +28,7 @@ func (c *Caller) receive(site, via string, reply *wire.Reply) {
 	case reply.HoldUs == 0 && g.embargoed.Len() == 0:
 		c.take(g, site, via, reply)
 	default:
+		c.rouse(g)
 		g.embargoed.PushBack(embargoedReply{site, via, reply, c.embargoEnd(g.voter(site), reply)})
 		c.liftEmbargoes(g)
 	}

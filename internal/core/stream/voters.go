@@ -89,6 +89,9 @@ type groupState struct {
 	// applied is a log index that a replica with a leader reported at ledAt.
 	applied uint64
 	ledAt   time.Time
+	// A dormant group is in no sweep. It was last given work at usedAt.
+	dormant bool
+	usedAt  time.Time
 	// starvedAt is when a replica last said that the leader is short of processor time.
 	starvedAt time.Time
 	// called counts the calls since calledAt that found no connection.
@@ -131,10 +134,26 @@ func (g *groupState) voter(site string) *voter {
 func (c *Caller) group(id group.ID) *groupState {
 	g := c.byID[id]
 	if g == nil {
-		g = &groupState{id: id, stream: stream{window: firstWindow}}
-		c.byID[id], c.groups = g, append(c.groups, g)
+		g = &groupState{id: id, stream: stream{window: firstWindow}, dormant: true}
+		c.byID[id] = g
 	}
+	c.rouse(g)
 	return g
+}
+
+// rouse has the sweeps look at a group. They leave out one that has long had nothing to do, or a node that
+// now and then reads a far record would come to go through all the fleet's cells many times a second.
+func (c *Caller) rouse(g *groupState) {
+	if g.usedAt = c.now; g.dormant {
+		g.dormant = false
+		c.groups = append(c.groups, g)
+	}
+}
+
+// idle reports whether nothing waits for the group.
+func (g *groupState) idle() bool {
+	waiting := len(g.calls) + len(g.subscriptions) + g.queue.weight + len(g.stream.frames) + g.embargoed.Len()
+	return waiting == 0 && g.stream.expiryAt.IsZero()
 }
 
 // refreshVoters brings the group's voters in line with the map and the leader.
