@@ -81,6 +81,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [What the calm costs, and what starves](calm-cost.md): mostly what did not help.
 - [Writes on the leader's beat](write-beat.md): fewer wake-ups on a busy machine.
 - [The calm's packets and wake-ups](packets-of-the-calm.md): a count by kind, and an earlier beat for dense cells.
+- [Lone messages, late reports and a quiet voter's memory](lone-messages.md): two rounds in a beat, and why renewals grow.
 - [Trying to halve the calm](halving-the-calm.md): where the rest goes, and huge pages.
 - [Fewer packets for a calm write](batching-windows.md): how long to gather writes.
 - [What a node with no replica costs](small-nodes.md): memory and processor time at most sites.

@@ -20,6 +20,7 @@ var (
 	wholeFleet   = flag.Bool("fleet", false, "simulate 3,000 sites on machines that lose time to a hypervisor")
 	usualPause   = flag.Duration("pause", 20*time.Millisecond, "the median pause of those machines")
 	longestPause = flag.Duration("longest", 1500*time.Millisecond, "the longest pause of those machines")
+	onlyHosts    = flag.Bool("only-hosts", false, "pause the hosts and askers of those machines, and not their nodes")
 	usualLag     = flag.Duration("lag", 4*time.Millisecond, "the longest wait for a processor on all machines")
 	fleetHosts   = flag.Int("hosts", 15_000, "its hosts")
 	shardSites   = flag.Int("shard", 0, "its sites_per_shard")
@@ -39,7 +40,9 @@ const (
 func (s *Sim) withhold(machine []*Site, share float64, median time.Duration, random *rand.Rand) {
 	pause := min(time.Duration(float64(median)*math.Exp(pauseSpread*random.NormFloat64())), *longestPause)
 	for _, site := range machine {
-		s.Pause(site, pause)
+		if !*onlyHosts {
+			s.Pause(site, pause)
+		}
 		s.PauseClient(site, pause)
 	}
 	mean := float64(median) * math.Exp(pauseSpread*pauseSpread/2)
