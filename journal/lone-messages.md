@@ -44,7 +44,7 @@ So a node now marks only the writes of a caller that has lately sent several at 
 
 ### The sweeps
 
-A node kept every cell in which it had ever read, and looked at each in every sweep. One read in ten is of a far record, so that grows for hours, towards all cells. After a minute or two it was 1% of the profile.
+A node kept every cell in which it had ever read, and looked at each in every sweep. One read in ten is of a far record, so that grows for hours, towards all cells. After a minute or two the sweeps were nearly 1% of the profile.
 A cell with nothing to do for a minute now leaves the sweeps. The node still knows its leader.
 
 ## Renewals grow with time, and not with cells
@@ -91,7 +91,7 @@ Go lets a heap double between collections, though a quiet voter's next may be mi
 | **And the pages are given back at once** | **253** |
 
 A fixed quarter for records would have needed no rate. By the collector's trace it would have cost a flood of creates a sixth of its speed.
-The price of our way is that such a voter has fewer resident pages for a failover's burst. We did not measure that. The grown fleet's voters allocate too fast to be affected.
+The price of our way is that such a voter has fewer resident pages for a failover's burst. We did not measure that. By our estimate the grown fleet's heaps are too small, or fill too fast, to be affected much.
 
 ## Tried and dropped
 
@@ -105,7 +105,7 @@ The price of our way is that such a voter has fewer resident pages for a failove
 
 | Row | Floor | Measured | Target | What stands in the way |
 |---|---|---|---|---|
-| The grown fleet's calm: nodes' cores | About 100: 70 µs for each write as in a saturated cell, and 36 µs for each of 1.8 million messages of nodes and clients | 235 before these changes; four times a quarter's is 167 | 140 | No part has over a fifth. The whole fleet was copying replicas, and has not been measured at rest |
+| The grown fleet's calm: nodes' cores | About 75: 70 µs for each write as in a saturated cell, and 36 µs for each of a million messages of nodes and clients | 235 before these changes; four times a quarter's is 167 | 140 | No part has over a fifth. The whole fleet was copying replicas, and has not been measured at rest |
 | The usual fleet's packets | [About 4,400 of 6,089](packets-of-the-calm.md#what-stands-in-the-way) | Not run again. Only touches and subscriptions changed there | 1,800 a machine | A write that may not wait has its own frame and reply |
 | A voter's memory for a record | 116 B | 253 B at rest; about 500 B during a flood | 200 B | 180 B are live, and the log and events add 28 MB. The rest is the collector's least room and the store's caches |
 | Flagged answers | 0 while no site is silent for 3 s | 0% in the quarter, before these changes. The whole fleet has not run with them | Under 0.5% | Machines that stall for 2 s, and members too busy to answer within 1 s, which was a fifth of the flags |
