@@ -115,7 +115,8 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Placing voters](placement.md): five voters over three regions.
 - [Where a cell's five voters go](voter-spread.md): the spreads, and a sixth voter.
 - [Quick repair](quick-repair.md): all rescues at once, and copies that yield, resume and come from near by.
-- [Six voters, of which one may be benched](six-voters.md): the default, and a burst that leaves its slowest survivor behind.
+- [Six voters, of which one may be benched](six-voters.md): six full copies, and a burst that leaves its slowest survivor behind.
+- [A witness as the sixth voter](witness.md): the default, with the bytes of five.
 - [Placing voters by what machines have](placing-by-capacity.md): one sum, slow machines, and the forecast of a region's loss.
 - [Fewer moves, and more even regions](fewer-moves.md): why the grown fleet never came to rest, and far voters' detours.
 - [Choosing voters in a large region](ranking-candidates.md): a planner that is not quadratic.

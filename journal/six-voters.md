@@ -1,5 +1,7 @@
 # Six voters, of which one may be benched
 
+[A witness](witness.md) has since replaced the sixth copy and the bench.
+
 ## The problem
 
 Five voters need all three survivors after a region's loss. So [the slowest sets the pace](the-slowest-survivor.md): on [the slice](slices-after-the-cure.md), every tail of 10 to 22 s came from one needed voter.

@@ -20,9 +20,9 @@ const (
 	votersPerRegion = 2
 )
 
-// The spreads of a cluster whose topology names none. See journal/six-voters.md.
+// The spreads of a cluster whose topology names none. See journal/witness.md.
 const (
-	// SixVoters outlive the loss of any region and a reboot at the same moment.
+	// SixVoters outlive the loss of any region and a reboot at the same moment. The last is a witness.
 	SixVoters = "2-2-2"
 	// FiveVoters are for fleets that lack the sites for six, and for those that were founded with five.
 	FiveVoters = "2-2-1"

@@ -277,7 +277,10 @@ func (r *Replica) withdraw() {
 // othersSuffice reports whether a majority without this replica is sound, and is like its group.
 func (r *Replica) othersSuffice() bool {
 	return r.membership.Majority(func(replica uint64, site string) bool {
-		return (r.alike(site) || r.membership.IsWitness(replica) && site != r.Site) && r.sound(replica, site) && r.peer(site).Heartbeat.Led && !r.peer(site).Heartbeat.Lagging
+		if r.membership.IsWitness(replica) {
+			return site != r.Site && r.sound(replica, site)
+		}
+		return r.alike(site) && r.sound(replica, site) && r.peer(site).Heartbeat.Led && !r.peer(site).Heartbeat.Lagging
 	})
 }
 

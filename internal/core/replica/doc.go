@@ -18,6 +18,11 @@
 // Should committed entries be lost all the same, their terms and fences are not used again (see vouch.go),
 // and a replica that still has them stops (see forks.go). So does one whose state is found to differ (see comparison.go).
 //
+// # The witness
+//
+// One voter of six has no log and no state, and only says how far most of the others have come (see witness.go).
+// A command is then on at least three disks.
+//
 // # What is saved
 //
 // The log and the identity are synced before any message that depends on them. The state machine

@@ -91,6 +91,17 @@ func TestOddFollowersAreReplaced(t *testing.T) {
 }
 
 // It has counted fences that the others have not, and may have handed them out.
+func TestThreeFullVotersOutweighTwoBesideAWitness(t *testing.T) {
+	fleet := plainShape()
+	fleet.voters = 6
+	comparing(t, fleet, func(s scene) {
+		require.True(t, s.byName["A2"].members[0].core.Witness())
+		s.spoil("C1", losingRecord(1))
+		s.spoil("D1", losingRecord(1))
+		s.awaitRepair("C1", "D1")
+	})
+}
+
 func TestAnOddLeaderRaisesTheFencesAndHandsOver(t *testing.T) {
 	comparing(t, threeVoters(), func(s scene) {
 		var handedOut uint64

@@ -74,3 +74,11 @@ func TestWhatAFollowerHasAnsweredForIsNotSentAgain(t *testing.T) {
 	answer(2, 3, false)
 	require.Equal(t, [][2]uint64{{30, 40}}, o.spans(t))
 }
+
+func TestAnAppendDisplacesNoneForAnotherIdentity(t *testing.T) {
+	var o Outbox
+	other := appendOf(10, 20)
+	other.To = new(uint64(7))
+	o.wait(appendOf(10, 20), other)
+	require.Equal(t, [][2]uint64{{10, 20}, {10, 20}}, o.spans(t))
+}
