@@ -49,7 +49,7 @@ func (s *State) deal(named *wire.Deal) {
 		}
 	}
 	for _, d := range dealers {
-		d.run = terms.shorten(s.runLength(len(d.heirs)), len(d.heirs))
+		d.run = terms.runLength(s, d.heirs)
 		d.patient = named.Patient && s.has(revokesAwaitRoom)
 	}
 	wanted := s.dealWanted(named, dealerOf)

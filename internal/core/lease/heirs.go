@@ -11,8 +11,9 @@ import (
 const (
 	// A deal with a window gives out nothing until there is room for so many records, since each heir's part costs messages.
 	leastPacedDeal = 128
-	// A window is divided into about so many runs for each heir, but into none shorter than shortestPacedRun.
-	runsPerWindow, shortestPacedRun = 2, 8
+	// A window is divided into about so many runs for each site, within these bounds. Each run costs a page, a message to its heir,
+	// and a frame to every voter, and a long one is read from disk in one pass.
+	runsPerWindow, shortestPacedRun, longestPacedRun = 2, 8, 2 * shortestRead
 )
 
 // terms is how one deal chooses among its heirs.
@@ -98,11 +99,17 @@ func (t *terms) allowance(s *State, most int) int {
 	return max(min(room, most), 0)
 }
 
-func (t *terms) shorten(run, heirs int) int {
+// runLength is how many records in a row go to one of some heirs.
+func (t *terms) runLength(s *State, heirs []heir) int {
 	if t.window == 0 {
-		return run
+		return s.runLength(len(heirs))
 	}
-	return min(run, max(t.window/(heirs*runsPerWindow), shortestPacedRun))
+	sites := map[*int]bool{}
+	for _, h := range heirs {
+		sites[h.atSite] = true
+	}
+	unsettled, orphans := s.Backlog()
+	return min(max(min(t.window, unsettled+orphans)/(len(sites)*runsPerWindow), shortestPacedRun), longestPacedRun)
 }
 
 // vicinityOf is that of a lot's ended owner, or nil.
@@ -145,7 +152,8 @@ func (t *terms) prefers(a, b heir, from *vicinity) bool {
 	if a.tier != b.tier {
 		return a.tier < b.tier
 	}
-	return a.fill()*uint64(b.weight) < b.fill()*uint64(a.weight)
+	fillA, fillB := a.fill()*uint64(b.weight), b.fill()*uint64(a.weight)
+	return fillA < fillB || fillA == fillB && t.window > 0 && a.inherited < b.inherited
 }
 
 // choose picks the keeper if it has room, and otherwise the preferred heir. The session from which the lot was revoked comes last.
