@@ -2426,7 +2426,9 @@ type Survey struct {
 	CellsToAdd  uint32 `protobuf:"varint,520,opt,name=cells_to_add,json=cellsToAdd,proto3" json:"cells_to_add,omitempty"`
 	HomesToMove uint32 `protobuf:"varint,521,opt,name=homes_to_move,json=homesToMove,proto3" json:"homes_to_move,omitempty"`
 	// Those two count what the latest load calls for.
-	Foreseen      bool `protobuf:"varint,522,opt,name=foreseen,proto3" json:"foreseen,omitempty"`
+	Foreseen bool `protobuf:"varint,522,opt,name=foreseen,proto3" json:"foreseen,omitempty"`
+	// Many of the cells were failing over in the steward's last pass.
+	Bursting      bool `protobuf:"varint,523,opt,name=bursting,proto3" json:"bursting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,6 +2515,13 @@ func (x *Survey) GetHomesToMove() uint32 {
 func (x *Survey) GetForeseen() bool {
 	if x != nil {
 		return x.Foreseen
+	}
+	return false
+}
+
+func (x *Survey) GetBursting() bool {
+	if x != nil {
+		return x.Bursting
 	}
 	return false
 }
@@ -3165,7 +3174,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\theld_back\x18\b \x01(\bR\bheldBack\x12\x12\n" +
 	"\x04sent\x18\t \x01(\x04R\x04sent\x12\x12\n" +
 	"\x04link\x18\n" +
-	" \x01(\x02R\x04link\"\xdd\x05\n" +
+	" \x01(\x02R\x04link\"\xfa\x05\n" +
 	"\x06Survey\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.kestrel.wire.Survey.SiteR\x05sites\x12/\n" +
 	"\x05cells\x18\x02 \x03(\v2\x19.kestrel.wire.Survey.CellR\x05cells\x12!\n" +
@@ -3175,7 +3184,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\fcells_to_add\x18\x88\x04 \x01(\rR\n" +
 	"cellsToAdd\x12#\n" +
 	"\rhomes_to_move\x18\x89\x04 \x01(\rR\vhomesToMove\x12\x1b\n" +
-	"\bforeseen\x18\x8a\x04 \x01(\bR\bforeseen\x1a\xb0\x02\n" +
+	"\bforeseen\x18\x8a\x04 \x01(\bR\bforeseen\x12\x1b\n" +
+	"\bbursting\x18\x8b\x04 \x01(\bR\bbursting\x1a\xb0\x02\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\x06R\amachine\x12\x14\n" +

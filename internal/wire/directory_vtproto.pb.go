@@ -2670,6 +2670,18 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Bursting {
+		i--
+		if m.Bursting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Foreseen {
 		i--
 		if m.Foreseen {
@@ -3830,6 +3842,9 @@ func (m *Survey) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HomesToMove))
 	}
 	if m.Foreseen {
+		n += 3
+	}
+	if m.Bursting {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10756,6 +10771,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Foreseen = bool(v != 0)
+		case 523:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bursting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bursting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17816,6 +17851,26 @@ func (m *Survey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Foreseen = bool(v != 0)
+		case 523:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bursting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bursting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,13 +36,23 @@ func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
 		return nil
 	}
 	r.scout.explore(v, id)
+	var silence time.Duration
+	for _, site := range current {
+		silence = max(silence, r.absences[seat{id, site}].silence)
+	}
+	// The lost region's own cells may still be at work, on the machines that would send and take this copy.
+	if !v.light(id) && silence < failoverLasts && slices.ContainsFunc(v.surveys, (*wire.Survey).GetBursting) {
+		return nil
+	}
 	// There is no time to probe. A site whose region is up is likely up too, or is soon missed in its turn.
 	up := map[string]bool{}
 	for _, site := range probe.Able(v.leaders[id]) {
 		up[v.staying.RegionOf(site)] = true
 	}
 	likely := func(site string) bool {
-		return r.scout.answers(v.now, site) || up[v.staying.RegionOf(site)] && !r.scout.doubts(v.now, site)
+		// An older answer may be from before the loss.
+		answers := r.scout.answers(v.now, site) && v.now.Sub(r.scout.sites[site].probed) <= silence/2
+		return answers || up[v.staying.RegionOf(site)] && !r.scout.doubts(v.now, site)
 	}
 	pool := func(region string) *placement.Pool {
 		if up[region] {

@@ -176,7 +176,7 @@ func (s *surveys) inform(v *view, stats map[group.ID]*wire.Stats) {
 		}
 	}
 	v.filling = v.many(filling)
-	if v.many(failingOver) {
+	if own.Bursting = v.many(failingOver); own.Bursting {
 		s.failedOverAt = v.now
 	}
 	// Others must not miss it between two fetches.
