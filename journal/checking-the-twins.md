@@ -20,7 +20,7 @@ One hole mattered only now. With a Go that the go command has downloaded, every 
 
 ## The verdicts
 
-`experiments/twincheck/check.sh 24ac9515` repeats the check, in about 30 minutes of processor time. Each pair ran once.
+Each pair ran once, at `24ac9515`. `experiments/twincheck/check.sh` repeats the check, in about 30 minutes of processor time.
 Its `pairs.txt` also names a twin that passed on the same bug, for most of them `calm`. So it is the twin's own fault that shows the bug.
 The bugs marked * are new. Each is aimed at one drill's subject, where the first set had one blunt bug for a dozen twins.
 

@@ -8,7 +8,7 @@ work=$(mktemp -d)
 trap 'git -C "$here" worktree remove --force "$work/tree"; rm -rf "$work"' EXIT
 git -C "$here" worktree add --quiet --detach "$work/tree" "${1:-HEAD}"
 cd "$work/tree"
-git apply --3way --quiet "$here/bugs.patch"
+git apply --3way --quiet "$here/bugs.patch" || { echo "bugs.patch does not apply: name the commit that last changed it" && exit 1; }
 cd internal/lab/drill
 go test -c -o "$work/twins"
 
@@ -18,7 +18,7 @@ try() {
 	shift
 	names=$(printf '%s\n' "$@" | grep -v / | paste -s -d '|')
 	run=$(mktemp -d "$work/XXX")
-	KESTREL_BUG=$bug TMPDIR=$run "$work/twins" -test.v -test.parallel 2 -test.run "TestTwins/^($names)\$" -twins.all >"$run.log" 2>&1 || true
+	KESTREL_BUG=$bug TMPDIR=$run "$work/twins" -test.v -test.timeout 10m -test.parallel 2 -test.run "TestTwins/^($names)\$" -twins.all >"$run.log" 2>&1 || true
 	rm -rf "$run"
 	for twin in "$@"; do
 		[ "$twin" != / ] || { wanted=PASS && continue; }

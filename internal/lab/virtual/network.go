@@ -25,6 +25,8 @@ type Network struct {
 	sockets   map[netip.AddrPort]*packets
 	lastPort  uint16
 	sent      map[netip.Addr]*Sent
+	// drops is the firewall, or nil.
+	drops func(testnet.Packet) bool
 
 	began  time.Time
 	events agenda.Agenda[func()]
@@ -59,6 +61,13 @@ func NewNetwork(roundTrips testnet.Matrix) (*Network, error) {
 	socket.Virtual, vfs.Default = n, pebbleFiles{vfs.Default}
 	go n.run()
 	return n, nil
+}
+
+// SetFirewall drops, as they set out, the packets for which drops is true. It is called under the network's lock.
+func (n *Network) SetFirewall(drops func(testnet.Packet) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.drops = drops
 }
 
 // SentBy reads an address's counters.
@@ -109,6 +118,9 @@ func (n *Network) carry(from, to netip.Addr, protocol testnet.Protocol, payload 
 	packet := testnet.Packet{From: from, To: to, Protocol: protocol, Bytes: uint64(protocol.HeaderBytes() + payload)}
 	traffic.Packets++
 	traffic.Bytes += packet.Bytes
+	if n.drops != nil && n.drops(packet) {
+		return
+	}
 	if delay, leaves := n.Links.Send(packet); leaves {
 		n.after(delay, func() {
 			if n.Links.Deliver(packet) {
