@@ -40,6 +40,23 @@ Each replica instead remembers the last 4,096 in memory, and the leader frees th
 - **Rivals for the same two aliases each got one, and waited for the other.** 24 of them took 3.6 to 5.1 s to find a winner. Now the one that holds the first alias in key order takes the rest at once: 1.2 s in six runs of six.
 - **A revert could not swap two records' aliases back,** since each waited for the other. Such a record now goes back without the alias, and gets it in a last round.
 
+## What others pay
+
+A record without aliases is no larger, and neither is its saved form: its traits have one more flag, and the lists are in a map beside the records. An event in memory and a Go lease each have one more pointer.
+`BenchmarkBurstWrites` took 22.5, 22.6 and 21.0 ms before, and 22.5, 24.1 and 21.2 ms after, in turn, with as many allocations and 2.6% more bytes. A cell's leader makes one local query every 5 s, even with no aliases.
+To pick and free a number among a million takes 18 µs with half of them taken, 20 µs with 90%, and 3 µs with all but one (`BenchmarkPick`).
+
+## The study's scene again
+
+Three regions, 80 to 120 ms apart, on real processes. The earlier figures are the study's, and the later are one run.
+
+| | With the workaround | Now |
+|---|---|---|
+| An attach, with its first look for an existing session: p50 | 365 ms, for two aliases and an address | 265 ms, for three and an address |
+| The same from another region, with the pool 80 to 90% full | 1.0 to 1.2 s, and up to 7.5 s | 345 ms, and up to 503 |
+| With the pool 90 to 100% full | Not tried | 337 ms, and up to 508 |
+| Addresses given twice, or left after a crash | 0 | 0 |
+
 ## How it is tested
 
 `TestARecordListsAnAliasOnlyWhileItsPointerNamesIt` takes the protocol's steps on two real cell states in random order, late, twice or never, with restarts, moves and deposed owners. With the void left out, 24 of its 40 seeds fail.

@@ -23,6 +23,7 @@ func api(c *Controller) http.Handler {
 			fail(w, err)
 		}
 	})
+	mux.HandleFunc("GET /identities/{identity}", c.identify)
 	mux.Handle("DELETE /sessions/{id}", withID(c.Detach))
 	mux.Handle("POST /retire/{successor}", call(func(r *http.Request) error { return c.Retire(r.Context(), r.PathValue("successor")) }))
 	return mux
@@ -69,7 +70,7 @@ func fail(w http.ResponseWriter, err error) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	case errors.Is(err, client.ErrNotFound):
 		http.Error(w, err.Error(), http.StatusNotFound)
-	case errors.Is(err, client.ErrExists):
+	case errors.Is(err, client.ErrExists), errors.Is(err, client.ErrAliasTaken):
 		http.Error(w, err.Error(), http.StatusConflict)
 	case errors.Is(err, client.ErrUnknown):
 		http.Error(w, err.Error(), http.StatusGatewayTimeout) // It may have been done.

@@ -12,6 +12,9 @@ import (
 	"example.com/kestrel/client"
 )
 
+// A session that no controller has served for abandonedAfter is deleted, which frees its address.
+const abandonedAfter = 24 * time.Hour
+
 // Controller serves the subscribers that attach at its site, and those that it inherits.
 type Controller struct {
 	kestrel *client.Client
@@ -54,9 +57,9 @@ func Open(ctx context.Context, kestrel *client.Client, plane Dataplane, settings
 	return c, c.session.WaitStandby(ctx)
 }
 
-// Provision adds a subscriber, or fails with [client.ErrExists].
+// Provision adds a subscriber, or fails with [client.ErrExists] or, if another has its phone number, [client.ErrAliasTaken].
 func (c *Controller) Provision(ctx context.Context, id ID, profile Profile) error {
-	lease, err := c.session.Create(ctx, id.profileKey(), encode(profile))
+	lease, err := c.session.Create(ctx, id.profileKey(), encode(profile), client.Aliased(profile.aliases(nil)))
 	if err != nil {
 		return err
 	}
@@ -69,7 +72,7 @@ func (c *Controller) Change(ctx context.Context, id ID, profile Profile) error {
 	if err != nil {
 		return err
 	}
-	_, err = lease.Put(ctx, encode(profile))
+	_, err = lease.Put(ctx, encode(profile), client.Aliasing(profile.aliases(lease.Aliases())))
 	// Whatever the error of a release, the lease ends.
 	_ = lease.Release(ctx)
 	return err
@@ -115,7 +118,7 @@ func (c *Controller) sweep(ctx context.Context, id ID) error {
 	return nil
 }
 
-// start creates a session and its hops in one step, so that no heir gets half of them.
+// start creates a session, its address and its hops in one step, so that no heir gets half of them.
 func (c *Controller) start(ctx context.Context, id ID) error {
 	record, err := c.kestrel.Get(ctx, id.profileKey())
 	if err != nil {
@@ -129,7 +132,8 @@ func (c *Controller) start(ctx context.Context, id ID) error {
 	for i, hop := range profile.Chain {
 		values[id.hopKey(i)] = encode(hop)
 	}
-	_, err = c.session.CreateBundle(ctx, string(id), values)
+	address := client.AliasedAt(id.sessionKey(), client.Aliases{Take: []client.Numbers{addresses}})
+	_, err = c.session.CreateBundle(ctx, string(id), values, address, client.Expiring(client.Expiry{Unowned: abandonedAfter}))
 	return err
 }
 
@@ -169,7 +173,7 @@ func (c *Controller) work(ctx context.Context, lease *client.Lease) {
 	case isSession(lease.Key()):
 		err = c.serve(ctx, lease)
 	case lease.Bundle() == "" && lease.Pushed():
-		// Its last owner died while it changed this profile.
+		// Its last owner died while it changed this profile, or had booked this host for a chain that is now served elsewhere.
 		err = lease.Release(ctx)
 	}
 	if err != nil {
@@ -184,7 +188,12 @@ func (c *Controller) serve(ctx context.Context, lease *client.Lease) error {
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	flow := c.plane.Install(session.Subscriber, lease.Fence(), chain)
+	giveBack := c.book(ctx, session.Subscriber, chain)
+	defer giveBack()
+	if ctx.Err() != nil {
+		return nil
+	}
+	flow := c.plane.Install(session.Subscriber, addressOf(lease), lease.Fence(), chain)
 	before := session.UsedBytes
 	live := &meter{lease, func() uint64 { return before + flow.UsedBytes() }}
 	c.meters.Store(session.Subscriber, live)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -49,16 +50,20 @@ type site struct {
 
 type flow struct {
 	*site
-	id ID
+	id      ID
+	address netip.Addr
+	host    string
 }
 
-func (s *site) Install(id ID, _ client.Fence, chain []Hop) Flow {
+func (s *site) Install(id ID, address netip.Addr, _ client.Fence, chain []Hop) Flow {
 	f := s.fleet
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	host := chain[0].Host
+	chain[0].Host, chain[0].Cores = "", 0
 	assert.Equal(f.t, profile.Chain, chain)
 	assert.Nil(f.t, f.flows[id], "%s installs a chain that is installed", s.owner)
-	f.flows[id], f.installs = &flow{s, id}, append(f.installs, s.owner)
+	f.flows[id], f.installs = &flow{s, id, address, host}, append(f.installs, s.owner)
 	return f.flows[id]
 }
 
@@ -82,7 +87,7 @@ func newFleet(t *testing.T) (*fleet, *site) {
 }
 
 func (f *fleet) open(name, at string) *site {
-	s := &site{fleet: f, machine: f.Machine(at, subscribers.Prefix()), owner: name + "@" + at}
+	s := &site{fleet: f, machine: f.Machine(at, subscribers.Prefix(), "*/reserved/"), owner: name + "@" + at}
 	var err error
 	// Usage is saved only when a chain is removed, which makes the totals exact.
 	s.Controller, err = Open(f.t.Context(), s.machine.Client, s, Settings{Name: name, Address: at + ":8080", Capacity: 100, TTL: ttl, SavePeriod: time.Hour})
@@ -134,8 +139,57 @@ func TestASessionFollowsItsSubscriber(t *testing.T) {
 	f.awaitServer(alice, nil)
 	for record, err := range f.Operator.List(t.Context(), client.Filter{Prefix: subscribers.Prefix()}) {
 		require.NoError(t, err)
-		require.Equal(t, alice.profileKey(), record.Key)
+		require.True(t, record.Key == alice.profileKey() || record.IsAlias, record.Key)
 	}
+}
+
+func (f *fleet) flowOf(id ID) *flow {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.flows[id]
+}
+
+func TestASubscriberIsFoundByPhoneAndByAddress(t *testing.T) {
+	f, first := newFleet(t)
+	second, address := f.open("subscribers", "r1-s0"), f.flowOf(alice).address
+	finds := func(identity string, want ID, wantErr error) {
+		id, err := second.Identify(t.Context(), identity)
+		require.ErrorIs(t, err, wantErr)
+		require.Equal(t, want, id)
+	}
+	require.NoError(t, first.Change(t.Context(), alice, Profile{Phone: "5550100"}))
+	require.ErrorIs(t, second.Provision(t.Context(), "2", Profile{Phone: "5550100"}), client.ErrAliasTaken)
+	require.NoError(t, first.Change(t.Context(), alice, Profile{Phone: "5550199"}))
+	finds("5550100", "", client.ErrNotFound)
+	finds("5550199", alice, nil)
+
+	first.machine.Crash()
+	second.serves(alice)
+	require.Equal(t, address, f.flowOf(alice).address)
+	finds(address.String(), alice, nil)
+	require.NoError(t, second.Detach(t.Context(), alice))
+	finds(address.String(), "", client.ErrNotFound)
+}
+
+func TestAHopHasCoresOfItsOwnWhileItIsServed(t *testing.T) {
+	f, first := newFleet(t)
+	const bob = ID("2")
+	demanding := Profile{Chain: slices.Clone(profile.Chain)}
+	demanding.Chain[0].Cores = 2
+	require.NoError(t, first.Provision(t.Context(), bob, demanding))
+	host := client.HostReport{ID: "box", Attrs: map[string]float64{"cores_capacity": 2}, Labels: map[string]string{"reserve_in": "r0-s0"}}
+	// A host's first reports, and those that are late, find it no work.
+	require.Eventually(t, func() bool {
+		_ = first.Detach(t.Context(), bob)
+		f.awaitServer(bob, nil)
+		if f.Operator.Report(t.Context(), host) != nil || first.Attach(t.Context(), bob) != nil {
+			return false
+		}
+		first.serves(bob)
+		return f.flowOf(bob).host == "box"
+	}, 4*patience, 200*time.Millisecond)
+	require.NoError(t, first.Detach(t.Context(), bob))
+	require.Eventually(t, func() bool { return len(first.session.Leases()) == 1+len(profile.Chain) }, patience, 10*time.Millisecond)
 }
 
 func TestAnySiteSendsAQuestionToTheSubscribersOwner(t *testing.T) {

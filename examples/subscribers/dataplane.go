@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 type Dataplane interface {
 	// Install steers a subscriber's traffic through a chain. Equipment that several controllers share
 	// must ignore a fence lower than one that it has seen for the subscriber: see package fence.
-	Install(id ID, fence client.Fence, chain []Hop) Flow
+	Install(id ID, address netip.Addr, fence client.Fence, chain []Hop) Flow
 }
 
 // Flow is an installed chain.
@@ -25,8 +26,8 @@ type Flow interface {
 // simulator stands in for equipment. It logs its commands, and each subscriber uses a byte a microsecond.
 type simulator struct{}
 
-func (simulator) Install(id ID, fence client.Fence, chain []Hop) Flow {
-	slog.Info("installed", "subscriber", id, "fence", fence, "chain", chain)
+func (simulator) Install(id ID, address netip.Addr, fence client.Fence, chain []Hop) Flow {
+	slog.Info("installed", "subscriber", id, "address", address, "fence", fence, "chain", chain)
 	return &simulatedFlow{id: id, installed: time.Now()}
 }
 

@@ -43,13 +43,17 @@ func isSession(key string) bool { return strings.HasSuffix(key, "/session") }
 
 // Profile is what a subscriber pays for.
 type Profile struct {
-	Chain []Hop `json:"chain"`
+	Phone string `json:"phone,omitempty"`
+	Chain []Hop  `json:"chain"`
 }
 
 // Hop is one service that a subscriber's traffic passes through.
 type Hop struct {
 	Service string `json:"service"`
 	Rules   string `json:"rules,omitempty"`
+	// Cores is how many the service wants for itself, and Host where it has got them.
+	Cores int64  `json:"cores,omitempty"`
+	Host  string `json:"-"`
 }
 
 // Session is the state of an attached subscriber.

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/control/backupfile"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 )
@@ -207,4 +209,67 @@ func TestARestoreKeepsAliasesAndMendsThoseOfDifferentMoments(t *testing.T) {
 		record, _ := c.Resolve(t.Context(), "r0-s1/dropped")
 		return record.Key == "r0-s0/kept"
 	}, launchtest.Patience, 50*time.Millisecond)
+}
+
+// This is a known issue: see docs/aliases.md.
+func TestHomesThatAreRestoredFromDifferentMomentsStillListOneAliasTwice(t *testing.T) {
+	t.Parallel()
+	const alias = "r0-s1/guti"
+	old, earlier, later := startOperator(t, 2), filepath.Join(t.TempDir(), "earlier"), filepath.Join(t.TempDir(), "later")
+	session := old.Session(old.Dial(), client.Controller{Name: "owner"})
+	unowned(t, session, "r0-s0/first", adding(alias))
+	old.Expect(0, "saved", "backup", earlier)
+	unowned(t, session, "r0-s0/first", client.Aliases{Remove: []string{alias}})
+	unowned(t, session, "r0-s1/second", adding(alias))
+	old.Expect(0, "saved", "backup", later)
+
+	next := startOperator(t, 2)
+	next.Expect(0, "restored", "restore", later, "--generation", "1", "--home", "r0-s1")
+	next.Expect(0, "restored", "restore", earlier, "--generation", "2", "--home", "r0-s0")
+	next.Expect(0, "aliases="+alias, "get", "r0-s0/first")
+	c := next.Dial()
+	requireResolves(t, c, alias, "r0-s1/second")
+	lease, err := next.Session(c, client.Controller{Name: "owner"}).TryAcquire(t.Context(), "r0-s0/first")
+	require.NoError(t, err)
+	_, err = lease.Put(t.Context(), nil, client.Aliasing(adding(alias)))
+	require.ErrorIs(t, err, client.ErrAliasTaken)
+}
+
+func TestAFollowedBackupHasAliasesAsOfAMoment(t *testing.T) {
+	t.Parallel()
+	old, file := startOperator(t, 1), filepath.Join(t.TempDir(), "backup")
+	session := old.Session(old.Dial(), client.Controller{Name: "owner"})
+	unowned(t, session, "r0-s0/a", adding("r0-s0/id/moves", "r0-s0/id/stays"))
+	follower := old.Command("backup", file, "--follow")
+	require.NoError(t, follower.Start())
+	defer follower.Wait()         //nolint:errcheck // It is killed.
+	defer follower.Process.Kill() //nolint:errcheck // The wait would hang.
+	// coveredMoment is one after everything so far.
+	coveredMoment := func() (moment string) {
+		require.Eventually(t, func() bool {
+			_, err := os.Stat(file + backupfile.ChangesSuffix)
+			return err == nil
+		}, launchtest.Patience, 50*time.Millisecond)
+		moment = time.Now().Add(time.Second).UTC().Format(time.RFC3339Nano)
+		require.Eventually(t, func() bool {
+			_, exit := old.Run("revert", "r0-s0/", "--from", file, "--to", moment, "--dry-run")
+			return exit == 0
+		}, launchtest.Patience, 200*time.Millisecond)
+		return moment
+	}
+	coveredMoment()
+	unowned(t, session, "r0-s0/a", client.Aliases{Remove: []string{"r0-s0/id/moves"}})
+	unowned(t, session, "r0-s0/b", adding("r0-s0/id/moves", "r0-s0/id/new"))
+	moment := coveredMoment()
+	unowned(t, session, "r0-s0/b", client.Aliases{Remove: []string{"r0-s0/id/new"}})
+	coveredMoment()
+
+	old.Expect(0, "1 rewritten, 0 recreated, 0 deleted", "revert", "r0-s0/", "--from", file, "--to", moment)
+	next := startOperator(t, 1)
+	next.Expect(0, "restored 5 records", "restore", file, "--generation", "1", "--until", moment)
+	for _, c := range []*client.Client{old.Dial(), next.Dial()} {
+		for alias, key := range map[string]string{"stays": "a", "moves": "b", "new": "b"} {
+			requireResolves(t, c, "r0-s0/id/"+alias, "r0-s0/"+key)
+		}
+	}
 }

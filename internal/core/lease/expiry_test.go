@@ -178,3 +178,19 @@ func BenchmarkExpiry(b *testing.B) {
 		c.Apply(c.last, wire.Encode(&wire.Command{Idle: c.TakeIdle(time.Second, 1024)}), false)
 	}
 }
+
+// This is a known issue: see docs/expiry.md.
+func TestAnExpiryStillStartsAfreshAfterARestartOrAMove(t *testing.T) {
+	c := newCell(t)
+	c.take(1, "h/a")
+	c.putExpiring("h/a", 0, 10)
+	require.Empty(t, c.sweepAt(0))
+	c.restart()
+	require.Empty(t, c.sweepAt(9*time.Second))
+	require.Empty(t, c.sweepAt(18*time.Second))
+	next := emptyCell(t)
+	c.moveTo(next, 1)
+	require.Empty(t, next.sweepAt(18*time.Second))
+	require.Empty(t, next.sweepAt(27*time.Second))
+	require.Equal(t, []string{"h/a"}, next.sweepAt(28*time.Second))
+}

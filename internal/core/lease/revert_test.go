@@ -225,3 +225,17 @@ func TestARevertAmongFailoversMovesAndRestarts(t *testing.T) {
 	})
 	require.Positive(t, applied)
 }
+
+// This is a known issue: see docs/revert.md.
+func TestARevertThatStopsBetweenTwoPartsStillReturnsItsUnitHalfUndone(t *testing.T) {
+	c := newCell(t)
+	c.createAll(1, "large", "bad", "h/a", "h/b")
+	first, second := c.reversal("h/a", "good"), c.reversal("h/b", "good")
+	c.reverts(wire.Reverted_WAITING, wire.Revert_BORROW, first, second)
+	c.heed("h/a", "h/b")
+	c.reverts(wire.Reverted_DONE, wire.Revert_APPLY_PART, first)
+	c.command(&wire.Command{EndLoans: c.saved.Fence})
+	a, b := c.read("h/a"), c.read("h/b")
+	require.Equal(t, []string{"b@site", "good", "b@site", "bad"}, []string{a.Owner, string(a.Value), b.Owner, string(b.Value)})
+	require.False(t, c.records.find("h/a").recalled)
+}
