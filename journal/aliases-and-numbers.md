@@ -38,6 +38,7 @@ Each replica instead remembers the last 4,096 in memory, and the leader frees th
 ## What was wrong at first
 
 - **Rivals for the same two aliases each got one, and waited for the other.** 24 of them took 3.6 to 5.1 s to find a winner. Now the one that holds the first alias in key order takes the rest at once: 1.2 s in six runs of six.
+- **A creation in a home that does not exist left a pointer that nothing could void,** so its alias was taken for good. A node now finds the home before it claims. A pointer to an unknown home, which a partial restore can still bring, counts as dead.
 - **A revert could not swap two records' aliases back,** since each waited for the other. Such a record now goes back without the alias, and gets it in a last round.
 
 ## What others pay

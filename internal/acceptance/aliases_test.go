@@ -63,6 +63,8 @@ func TestAliasesAndNumbersAreSetByCommandsAndGoWithTheirRecord(t *testing.T) {
 	second(4, "is a record", "--alias", "r0-s0/first")
 	second(2, "same write", "--alias", "r0-s0/second")
 	second(2, "nowhere", "--alias", "nowhere/guti")
+	o.Expect(2, "nowhere", "hold", "nowhere/record", "--create", "value", "--alias", "r0-s1/imei")
+	o.Expect(6, "", "get", "r0-s1/imei")
 	second(2, "home/name", "--alias", "guti")
 	second(2, "reservations", "--alias", "r0-s1/reserved/a")
 	second(2, "PREFIX/FIRST-LAST", "--take", "r0-s1/ip")
@@ -191,6 +193,8 @@ func TestARestoreKeepsAliasesAndMendsThoseOfDifferentMoments(t *testing.T) {
 	old, earlier, later := startOperator(t, 3), filepath.Join(t.TempDir(), "earlier"), filepath.Join(t.TempDir(), "later")
 	session, pool := old.Session(old.Dial(), client.Controller{Name: "owner"}), client.Numbers{Prefix: "r0-s1/ip/", First: 1, Last: 1}
 	unowned(t, session, "r0-s0/kept", client.Aliases{Add: []string{"r0-s1/kept", "r0-s1/dropped"}, Take: []client.Numbers{pool}})
+	old.Expect(0, "", "admin", "add-home", "extra", "r0")
+	unowned(t, session, "extra/record", adding("r0-s2/stray", "r0-s2/wanted"))
 	old.Expect(0, "saved", "backup", earlier)
 	unowned(t, session, "r0-s0/kept", client.Aliases{Add: []string{"r0-s1/added"}, Remove: []string{"r0-s1/dropped"}})
 	old.Expect(0, "saved", "backup", later)
@@ -203,8 +207,11 @@ func TestARestoreKeepsAliasesAndMendsThoseOfDifferentMoments(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNoNumber)
 
 	part := startOperator(t, 3)
-	part.Expect(0, "restored", "restore", earlier, "--generation", "1", "--home", "r0-s0")
+	part.Expect(0, "restored", "restore", earlier, "--generation", "1", "--home", "r0-s0,r0-s2")
 	c = part.Dial()
+	part.Expect(6, "no record has", "resolve", "r0-s2/stray")
+	unowned(t, part.Session(c, client.Controller{Name: "owner"}), "r0-s0/new", adding("r0-s2/wanted"))
+	awaitFreed(t, c, "r0-s2/stray")
 	require.Eventually(t, func() bool {
 		record, _ := c.Resolve(t.Context(), "r0-s1/dropped")
 		return record.Key == "r0-s0/kept"

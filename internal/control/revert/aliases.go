@@ -2,6 +2,7 @@ package revert
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -22,11 +23,13 @@ type blockedUnit struct {
 	outcome *kestrelv1.Reverted
 }
 
+// forgone has the records that are to go back without some aliases, and the reason for each of those.
+type forgone map[*reversal]map[string]string
+
 // runBlocked tries such units again, since the records that had their aliases may have been reverted meanwhile. After a round
 // that has changed nothing, each goes back without its alias, and has one more try for that. So two records can swap theirs back.
 func (r *runner) runBlocked(ctx context.Context, run func([]*homePlan)) {
-	// forgone has, for each record, the reason for each alias that it has gone without.
-	forgone := map[string]map[string]string{}
+	forgone := forgone{}
 	for before := (Counts{}); len(r.blocked) > 0 && ctx.Err() == nil; {
 		var units []unit
 		for _, blocked := range r.blocked {
@@ -39,43 +42,44 @@ func (r *runner) runBlocked(ctx context.Context, run func([]*homePlan)) {
 		before, r.blocked = r.done, nil
 		run(byHome(units))
 	}
+	maps.DeleteFunc(forgone, func(record *reversal, _ map[string]string) bool { return !record.done })
 	var units []unit
-	r.eachLacking(ctx, forgone, func(now client.Record, aliases []string) {
+	r.eachLacking(ctx, forgone, func(now client.Record, aliases []string, _ string) {
 		if now.Version > 0 {
 			units = append(units, unit{regaining(now, aliases)})
 		}
 	})
 	run(byHome(units))
-	r.eachLacking(ctx, forgone, func(now client.Record, aliases []string) {
-		r.leave(Left{Home: limits.HomeOf(now.Key), Key: now.Key, Reason: AliasTaken, Detail: "it lacks an alias, since " + forgone[now.Key][aliases[0]]})
+	r.eachLacking(ctx, forgone, func(now client.Record, _ []string, reason string) {
+		r.leave(Left{Home: limits.HomeOf(now.Key), Key: now.Key, Reason: AliasTaken, Detail: "it lacks an alias, since " + reason})
 	})
 }
 
 // forgo reports whether the unit had that alias to give up.
-func (b blockedUnit) forgo(forgone map[string]map[string]string) (found bool) {
+func (b blockedUnit) forgo(forgone forgone) (found bool) {
 	without := func(aliases []string) []string {
 		return slices.DeleteFunc(slices.Clone(aliases), func(alias string) bool { return alias == b.outcome.Alias })
 	}
 	for _, r := range b.unit {
 		if wanted := r.Wanted; slices.Contains(wanted.GetGainedAliases(), b.outcome.Alias) {
 			wanted.Aliases, wanted.GainedAliases, found = without(wanted.Aliases), without(wanted.GainedAliases), true
-			if forgone[r.Key] == nil {
-				forgone[r.Key] = map[string]string{}
+			if forgone[r] == nil {
+				forgone[r] = map[string]string{}
 			}
-			forgone[r.Key][b.outcome.Alias] = b.outcome.Detail
+			forgone[r][b.outcome.Alias] = b.outcome.Detail
 		}
 	}
 	return found
 }
 
 // eachLacking visits, one at a time, the records that still lack some of their aliases. One that cannot be read has only its key.
-func (r *runner) eachLacking(ctx context.Context, forgone map[string]map[string]string, visit func(now client.Record, aliases []string)) {
+func (r *runner) eachLacking(ctx context.Context, forgone forgone, visit func(now client.Record, aliases []string, reason string)) {
 	var mu sync.Mutex
 	var reads errgroup.Group
 	reads.SetLimit(readsAtOnce)
-	for key, reasons := range forgone {
+	for record, reasons := range forgone {
 		reads.Go(func() error {
-			now, _ := r.Client.Get(ctx, key)
+			now, _ := r.Client.Get(ctx, record.Key)
 			var lacking []string
 			for alias := range reasons {
 				if !slices.Contains(now.Aliases, alias) {
@@ -84,8 +88,8 @@ func (r *runner) eachLacking(ctx context.Context, forgone map[string]map[string]
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if now.Key = key; len(lacking) > 0 {
-				visit(now, lacking)
+			if now.Key = record.Key; len(lacking) > 0 {
+				visit(now, lacking, reasons[lacking[0]])
 			}
 			return nil
 		})

@@ -195,6 +195,7 @@ func (h *homeRun) conclude(u unit, outcome *kestrelv1.Reverted) {
 		defer h.doneMu.Unlock()
 		for _, r := range u {
 			h.done.add(r.action)
+			r.done = true
 		}
 	case kestrelv1.Reverted_ALIAS_TAKEN:
 		h.doneMu.Lock()

@@ -29,6 +29,7 @@ type reversal struct {
 	value         span
 	owner, bundle string
 	past          *pastRecord
+	done          bool
 }
 
 // comparison turns the past and the present of one home into units.

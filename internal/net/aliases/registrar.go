@@ -6,6 +6,7 @@
 package aliases
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -50,7 +51,14 @@ func (r *Registrar) Run(op *route.Operation) {
 		attempt.Body = proto.CloneOf(op.Body)
 		claims := claimsOf(attempt.Body, r.newTicket())
 		// The operation needs time to be refused by its own cell.
-		r.claim(claims, time.Now().Add(time.Until(op.Deadline)*2/3))
+		deadline := time.Now().Add(time.Until(op.Deadline) * 2 / 3)
+		if err := r.findHome(op.Home, deadline); err == nil {
+			r.claim(claims, deadline)
+		} else {
+			for _, c := range claims {
+				c.fail(unanswered(op.Home, answer{err: err}))
+			}
+		}
 		for _, c := range claims {
 			c.report()
 		}
@@ -68,6 +76,22 @@ func (r *Registrar) Run(op *route.Operation) {
 		// Rivals for one alias would otherwise void each other's tickets for ever.
 		time.Sleep(min(rand.N(backoff), time.Until(op.Deadline)))
 	}
+}
+
+// findHome makes sure that a home exists before any pointer names a record of it. Nothing could void such a pointer's ticket otherwise.
+func (r *Registrar) findHome(home string, deadline time.Time) error {
+	if _, known := r.Caller.Table().Home(home); known {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	return r.probe(ctx, home)
+}
+
+// probe has the node learn where a home is.
+func (r *Registrar) probe(ctx context.Context, home string) error {
+	_, _, err := r.Caller.QueryHome(ctx, home, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{Get: home + "/-"}, MaxBytes: 1}})
+	return err
 }
 
 func (r *Registrar) newTicket() uint64 { return max(ticketAt(time.Now()), r.voided.Add(1)) }
@@ -165,9 +189,13 @@ func (r *Registrar) take(steps []*wire.AliasStep, deadline time.Time) []*wire.Po
 	for _, p := range parts {
 		answer := <-p.answered
 		for n, i := range p.places {
-			if pointed := answer.result.GetPointed(); n < len(pointed) {
+			switch pointed := answer.result.GetPointed(); {
+			case n < len(pointed):
 				outcomes[i] = pointed[n]
-			} else {
+			case steps[i].Kind == wire.AliasStep_VOID && errors.Is(answer.err, route.ErrUnknownHome):
+				// A restore has brought the pointer without its target's home.
+				outcomes[i] = &wire.Pointed{}
+			default:
 				outcomes[i] = unanswered(homeOf(steps[i]), answer)
 			}
 		}

@@ -2,6 +2,8 @@ package aliases
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -152,7 +154,7 @@ func (s *sweep) look(ctx context.Context, entries []*wire.Pointer, keyOf func(*w
 	return seen
 }
 
-// askAbout has the node find a home that is not where it thought, for the next time.
+// askAbout has the node find a home that is not where it thought, for the next time. One that does not exist has no records.
 func (r *Registrar) askAbout(ctx context.Context, cell group.ID, keys []string) *wire.AliasAnswer {
 	answer := &wire.AliasAnswer{Unserved: keys}
 	if cell != 0 {
@@ -161,10 +163,12 @@ func (r *Registrar) askAbout(ctx context.Context, cell group.ID, keys []string) 
 		}
 	}
 	if len(answer.Unserved) > 0 {
-		key := answer.Unserved[0]
+		home := limits.HomeOf(answer.Unserved[rand.N(len(answer.Unserved))])
 		ctx, cancel := context.WithTimeout(ctx, newsPeriod)
 		defer cancel()
-		_, _, _ = r.Caller.QueryHome(ctx, limits.HomeOf(key), route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{Get: key}, MaxBytes: 1}})
+		if errors.Is(r.probe(ctx, home), route.ErrUnknownHome) {
+			answer.Unserved = slices.DeleteFunc(slices.Clone(answer.Unserved), func(key string) bool { return limits.HomeOf(key) == home })
+		}
 	}
 	return answer
 }

@@ -38,6 +38,10 @@ func (s *Server) Resolve(ctx context.Context, request *kestrelv1.ResolveRequest)
 			return nil, failure.New(kestrelv1.Failure_NOT_FOUND, "%q is a record, and not an alias", request.Alias)
 		}
 		record, claim, err = get(string(record.Value))
+		if err != nil && failure.Of(err).Detail.Reason == kestrelv1.Failure_INVALID {
+			// A restore has brought the pointer without its target's home.
+			return nil, unattached
+		}
 	}
 	switch {
 	case err != nil && failure.Of(err).Detail.Reason == kestrelv1.Failure_NOT_FOUND:
