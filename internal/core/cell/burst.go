@@ -28,6 +28,9 @@ func (c *Cell) BurstNear() bool { return c.burst.near }
 // BurstBytes estimates the values that would move.
 func (c *Cell) BurstBytes() int { return c.burst.records * c.state.MeanValueBytes() }
 
+// ValueBytes is the most that a burst could move.
+func (c *Cell) ValueBytes() int { return c.state.ValueBytes() }
+
 // suspectOwners visits the suspects that hold leases.
 func (c *Cell) suspectOwners(visit func(lease.Session) bool) {
 	for _, id := range c.burst.suspects {

@@ -42,6 +42,9 @@ func bundleMemory(label string) int {
 	return bundledBytes + len(label)
 }
 
+// ValueBytes is the size of all the records' values.
+func (s *State) ValueBytes() int { return s.sizes.values }
+
 // MeanValueBytes is the mean size of the records' values.
 func (s *State) MeanValueBytes() int { return s.sizes.values / max(s.records.len(), 1) }
 

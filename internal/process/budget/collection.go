@@ -47,18 +47,22 @@ func GovernCollection(ctx context.Context) {
 			return
 		case <-time.After(sleep.ToBeat(headroomPeriod)):
 			before := percent
-			percent = room.percent(heapBytes("/gc/heap/live:bytes"), heapBytes("/gc/heap/allocs:bytes"))
+			live := heapBytes("/gc/heap/live:bytes")
+			percent = room.percent(live, heapBytes("/gc/heap/allocs:bytes"))
+			kept := room.reserve(reserveAsked.Swap(0), Memory())
+			percent = max(percent, percentFor(kept, live))
+			reserved.Store(kept > mostPrefaulted)
 			if percent == before || usual <= 0 {
 				continue
 			}
 			debug.SetGCPercent(usual * percent / 100)
 			// The runtime would take minutes to give the pages back.
-			if percent < before && time.Since(freedAt) > freeRest {
+			if percent < min(before, 100) && time.Since(freedAt) > freeRest {
 				freedAt = time.Now()
 				go debug.FreeOSMemory()
 			}
 		case <-failoverNear:
-			debug.SetGCPercent(usual * putOffFactor)
+			debug.SetGCPercent(usual * max(putOffFactor, percent/100))
 			began := time.Now()
 			awaitEndOfBurst(began)
 			percent = 100

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,11 +18,33 @@ const (
 	headroomPeriod, headroomReadings = time.Second, 5
 )
 
+// A burst takes about burstFactor times its values' bytes, and a page's first use costs as much as filling it 50 times.
+// So a heap that may see one gets that much room. The calm's garbage goes through it, and keeps its pages in use.
+const (
+	burstFactor = 4
+	// The room is at most mostReserved, one part in reservedShare of the node's memory, and what the node allocates in reservedFor.
+	mostReserved, reservedShare = 192 * mib, 16
+	reservedFor                 = time.Minute
+	// ReservePeriod is how often Reserve must be called.
+	ReservePeriod = headroomPeriod
+)
+
+var reserveAsked atomic.Int64
+
+// Reserve says that a failover could move values of so many bytes through this node.
+func Reserve(valueBytes int) {
+	if bytes := burstFactor * int64(valueBytes); bytes > reserveAsked.Load() {
+		reserveAsked.Store(bytes)
+	}
+}
+
 // headroom follows how fast the heap is filled.
 type headroom struct {
 	allocated int64
 	// grown has what was allocated in each of the last periods.
 	grown [headroomReadings]int64
+	// asked has the largest reserve that was asked for in each.
+	asked [headroomReadings]int64
 	next  int
 }
 
@@ -36,6 +59,20 @@ func (h *headroom) percent(live, allocated int64) int {
 	percent := 100
 	for live >= largeHeap && percent/2 >= leastPercent && live/100*int64(percent/2) >= wanted {
 		percent /= 2
+	}
+	return percent
+}
+
+// reserve takes what was asked for in the period that percent has just ended, and returns the bytes to keep.
+func (h *headroom) reserve(asked, memory int64) int64 {
+	h.asked[h.next] = asked
+	return min(slices.Max(h.asked[:]), mostReserved, memory/reservedShare, slices.Max(h.grown[:])*int64(reservedFor/headroomPeriod))
+}
+
+// percentFor is the one of 200, 400 and so on that gives a heap about so much room, or zero if it has that anyway.
+func percentFor(room, live int64) (percent int) {
+	for next := 200; live > 0 && live*int64(next)/100 <= room*3/2; next *= 2 {
+		percent = next
 	}
 	return percent
 }

@@ -23,19 +23,25 @@ const (
 var (
 	burstBytes  atomic.Int64
 	prefaulting atomic.Bool
+	// reserved says that the heap has more pages in use than could be touched now.
+	reserved atomic.Bool
 )
 
-// Prefault says that values of so many bytes are about to arrive, and that the node has time until then. The first use
-// of a page takes up to two fifths of a voter's time in a burst, so the heap grows now. It never blocks.
-func Prefault(valueBytes int) {
+// Prefault says that values of so many bytes are about to arrive. The first use of a page takes up to two fifths of a voter's
+// time in a burst. So the reserve is emptied now, or else the heap grows, if the node has time to spare. It never blocks.
+func Prefault(valueBytes int, spare bool) {
 	bytes := int64(valueBytes) * 3 / 2
-	if bytes < leastPrefaulted {
+	if bytes < leastPrefaulted || !spare && !reserved.Load() {
 		return
 	}
 	burstBytes.Store(min(bytes, mostPrefaulted, Memory()/prefaultedShare))
 	if prefaulting.CompareAndSwap(false, true) {
 		time.AfterFunc(prefaultRest, func() { prefaulting.Store(false) })
-		go growHeap(burstBytes.Load)
+		if reserved.Load() {
+			go runtime.GC()
+		} else {
+			go growHeap(burstBytes.Load)
+		}
 	}
 }
 
