@@ -19,7 +19,7 @@ type session struct {
 	origin string
 	// waitsAtHome is what its own site expects, if that is another node on a full machine.
 	waitsAtHome waits
-	life   life
+	life        life
 	// All its renewals have been sent in rounds after afterRound.
 	afterRound uint64
 	// missed is how far its sponsors' clocks have leapt ahead of the node's.
