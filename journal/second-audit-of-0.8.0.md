@@ -10,7 +10,7 @@ It ran real processes on five cores of a busy machine, mostly two or three fleet
 | **A large cell misses the 15 s if a region is lost just as another returns.** See below | `benches`, with `SCENES=swap` | Open at `996c9526` |
 | **`revert` took the backup of an unrelated cluster** with the same name, which by default all have. It made 102 foreign records, deleted the live one, and exited 0 | `guards` | Fixed in `5a282779`, and checked |
 | The audit never drew six voters, and none of its short runs asked for them | Reading `audit/chaos/run.go` | `996c9526` gives CI such runs |
-| The audit can raise a false `watch-catches-up`. It ends by killing its actors in turn, so records pass to waiters in the 0.3 s before the watches end | Seed 9004 | Open |
+| The audit can raise a false `watch-catches-up`. It ends by killing its actors in turn, so records pass to waiters in the 0.3 s before the watches end | Seed 9004 | Fixed: it stops them all before it kills any. The rule is unchanged |
 | A reservation's key may name an amount twice. `cores=3,cores=1` was granted where two cores were left. Only a client that makes its own keys can do that | `guards` | Open |
 | `rebalance --wait -1s` exits 5, not 2. `route` ends at an input line of 1,000 bytes, and answers no later key | `guards` | Fixed. It took a line of over 64 KiB to end `route` |
 

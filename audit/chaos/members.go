@@ -21,17 +21,12 @@ type member struct{ program, sidecar *process }
 
 func (m member) name() string { return m.program.prefix + m.program.site.Name }
 
-// startMembers gives each region one of each language, and returns the function that ends them.
-func (r *run) startMembers() (end func()) {
+// startMembers gives each region one of each language.
+func (r *run) startMembers() {
 	for _, beside := range r.actors {
 		if r.Java != "" && beside.site.Index == 0 {
 			r.startMember(beside, "py-", "python3", "-B", "-c", actor.PythonMember)
 			r.startMember(beside, javaPrefix, "java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", r.Java, "Member")
-		}
-	}
-	return func() {
-		for _, p := range r.memberProcesses() {
-			p.end(syscall.SIGKILL)
 		}
 	}
 }

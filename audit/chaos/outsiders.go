@@ -55,9 +55,6 @@ func (r *run) startOutsiders() (end func()) {
 	}
 	return func() {
 		cancel()
-		for _, p := range r.pythons {
-			p.end(syscall.SIGKILL)
-		}
 		keepers.Wait()
 	}
 }

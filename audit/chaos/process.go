@@ -90,3 +90,14 @@ func (p *process) end(signal syscall.Signal) {
 	p.signal(signal)
 	<-p.exited
 }
+
+// endControllers stops them all before it kills any. One that outlived another could inherit from it, after the watches have ended.
+func (r *run) endControllers() {
+	all := slices.Concat(r.actors, r.pythons, r.memberProcesses())
+	for _, p := range all {
+		p.signal(syscall.SIGSTOP)
+	}
+	for _, p := range all {
+		p.end(syscall.SIGKILL)
+	}
+}

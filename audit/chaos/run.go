@@ -287,10 +287,10 @@ func (r *run) exercise() {
 		}
 		r.actors = append(r.actors, p)
 		r.startActor(p)
-		defer p.end(syscall.SIGKILL)
 	}
 	defer r.startOutsiders()()
-	defer r.startMembers()()
+	r.startMembers()
+	defer r.endControllers()
 	calm := 6 * time.Second
 	if r.Small {
 		calm = 2 * time.Second
