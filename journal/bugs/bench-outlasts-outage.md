@@ -9,3 +9,6 @@
   that died in the first outage are replaced after 15.6 to 19.6 s, from about 11 s, in 4 of 5 runs. The returned voter times them afresh, and is probably needed for the quorum; that was not traced. The fix stays, since a cell without a leader is worse.
 - **Left:** the return takes a second or two, in which the loss of that other region is a [split during a change of voters](../../docs/known-issues.md).
 - **Test:** `TestALongTTLPutsOffNoReturnFromTheBench`.
+- **On crowded cores** the case failed once more. A light cell's parent replaces a voter after 5 s, so it did that just as the cut healed, and took it back a second later.
+  The benched voter had been dismissed meanwhile, and its site rested for 2 s before it started another replica. It needed 3.7 s of the 4 to vote again.
+  That rest is against stale heartbeats, so one that names the site in a later entry than the dismissal now ends it (`TestASiteThatIsNamedAgainDoesNotRestAfterItsDismissal`).

@@ -45,3 +45,19 @@ func TestADismissedReplicaRestsBeforeAStaleHeartbeatStartsItAgain(t *testing.T) 
 	await(1, stale)
 	require.GreaterOrEqual(t, time.Since(before), dismissedFor)
 }
+
+func TestASiteThatIsNamedAgainDoesNotRestAfterItsDismissal(t *testing.T) {
+	h := newEmptyHost(t)
+	defer h.Close()
+	id := group.Cell(1, 1)
+	require.NotNil(t, h.start(id, 1))
+	require.Eventually(t, func() bool {
+		h.receive("r1-s0", wire.Encode(&wire.Envelope{Group: uint64(id), DismissedAt: 2, Tombstone: &wire.Tombstone{Term: 1, Index: 5}}))
+		return len(h.all()) == 0
+	}, 30*time.Second, 10*time.Millisecond)
+	h.dismissed[id] = dismissal{time.Now().Add(time.Hour), h.dismissed[id].index}
+	for _, namedAt := range []uint64{5, 6} {
+		h.receive("r1-s0", wire.Encode(&wire.Envelope{Group: uint64(id), Heartbeat: &wire.Heartbeat{Replica: 1, MembersIndex: namedAt, NamesYou: true}}))
+		require.Equal(t, namedAt > 5, len(h.all()) == 1)
+	}
+}
