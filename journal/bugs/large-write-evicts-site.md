@@ -21,3 +21,6 @@
   The cure for both would be to send large values apart from the stream's answers, as reads do. That was not tried. To bound the acquires in flight instead would allow four in a round trip.
 - **With permits** it failed when the touches' answers waited behind all 16 MB, for over 10 s. So acquires of records that may exist now have a window: 4 MB of values, taken to be like the last minute's, or else as large as any.
   That avoids the four in a round trip, but a first burst of over four takes one round trip more. `TestATouchWaitsBehindFewLargeValues` shows both. Nine to eleven of the sixteen acquires run out of time, as eleven did just before.
+- **A first write,** found on crowded cores, where the case failed 3 of 7 runs. A session with no cell has no sponsors, and got them only with its next renewal, which a pressed node makes 0.4 s away.
+  So it had only a trial of 4 s when its grant came, and the touch for a whole permit waited behind the write. A session that asks for its first lease now sends its last renewal to the sponsors at once,
+  and its supports come before its grant. `TestAnOwnerOutlivesALargeFirstWrite` failed before.

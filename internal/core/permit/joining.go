@@ -12,6 +12,27 @@ import (
 func (h *Holder) Hasten(id uint64) {
 	if s := h.session(id); s != nil && len(s.renewals) > 0 {
 		h.eager = true
+		for _, l := range s.links {
+			if len(l.permits) == 0 {
+				l.pause = 0
+			}
+		}
+	}
+}
+
+// findSponsors sends the last renewal of a session that asks for its first lease, so that it has supports before it has
+// the grant. Otherwise it would have only a trial, and the touch for more could wait for longer than that behind its first write.
+// Its first touch still waits for the next renewal or the attachment, since one that overtook the acquire would be in vain.
+func (h *Holder) findSponsors(first *link) {
+	s := first.session
+	if len(s.renewals) == 0 {
+		return
+	}
+	first.sentAt, first.pause = s.newest().at, period-gather
+	h.hurried = true
+	if !s.due {
+		s.due = true
+		h.due++
 	}
 }
 

@@ -303,6 +303,7 @@ func (h *Holder) sendRenewals(now time.Duration) {
 		s.due = false
 	}
 	h.due = 0
+	h.hurried = false
 	h.sentAt = now
 }
 
