@@ -196,17 +196,27 @@ func TestABrokenLinkCostsNoVoterItsVote(t *testing.T) {
 	})
 }
 
+// The leadership moves at about the time of the request, which a parent would then repeat.
 func TestAnOwnerLeftWithAnOutdatedVoterIsConfirmedOrReplaced(t *testing.T) {
-	scriptIn(t, threeRegions(), 1, func(s scene) {
-		owner, _ := s.owner("B2", 0)
-		waiter := s.waiter("A2")
-		s.network.split(s.region(0), s.region(1))
-		s.runFor(3 * time.Second)
-		s.operator.desire(0, []string{"A1", "A2", "C1", "C2", "B1"})
-		s.await(10*time.Second, "the change of voters", func() bool { return slices.Contains(s.cell.voters(), s.byName["C2"]) })
-		s.runFor(3 * time.Second)
-		s.await(12*time.Second, "someone to act", func() bool { return owner.holds(key) || waiter.holds(key) })
-	})
+	for seed := range uint64(20) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			owner, _ := s.owner("B2", 0)
+			waiter := s.waiter("A2")
+			s.network.split(s.region(0), s.region(1))
+			s.runFor(3 * time.Second)
+			desired := &wire.DesiredVoters{Epoch: uint64(s.now), Sites: []string{"A1", "A2", "C1", "C2", "B1"}}
+			var ask func(*wire.Reply)
+			ask = func(last *wire.Reply) {
+				if last == nil || last.Outcome != wire.Reply_OK {
+					s.operator.request(0, &wire.Request{Desired: desired}, ask)
+				}
+			}
+			ask(nil)
+			s.await(10*time.Second, "the change of voters", func() bool { return slices.Contains(s.cell.voters(), s.byName["C2"]) })
+			s.runFor(3 * time.Second)
+			s.await(12*time.Second, "someone to act", func() bool { return owner.holds(key) || waiter.holds(key) })
+		})
+	}
 }
 
 func TestALeaderThatCouldNotReachItsMajorityIsSucceededInAnotherRegion(t *testing.T) {
