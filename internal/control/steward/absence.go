@@ -16,6 +16,9 @@ const (
 	// missedAfter takes its place in a group with no voter to spare, which one more loss would stall.
 	// Only a light group is that quick. Copying the others would drag out the failovers around them.
 	missedAfter, lightMissedAfter = 10 * time.Second, 5 * time.Second
+	// A light group of five that has benched a voter outlives a reboot, and can wait a little longer.
+	// A rescue dismisses the benched one, which then needs twice as long to vote again if its region returns.
+	benchedMissedAfter = 6 * time.Second
 	// A site that has been heard this lately is there.
 	heardWithin = 2 * time.Second
 	// The steward must itself have seen an absence for so long. That gives voters that return
@@ -43,6 +46,8 @@ type absence struct {
 	refuses bool
 	// exposes says that the group has a bare majority of its desired voters, and light that it has little to copy.
 	exposes, light bool
+	// benched says that the group has four voters of five.
+	benched bool
 }
 
 type absences map[seat]absence
@@ -59,6 +64,7 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 			}
 			s := seat{group.ID(quorum.Group), site}
 			a := absence{since: cmp.Or(old[s].since, v.now), exposes: len(able) <= len(quorum.Desired)/2+1, light: v.light(s.id)}
+			a.benched = len(quorum.Desired) == 5 && len(probe.Voters(status)) == 4
 			if at := slices.IndexFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site }); at >= 0 {
 				if peer := status.Peers[at]; !peer.BeyondLink {
 					a.silence = time.Duration(peer.SilentMs) * time.Millisecond
@@ -91,7 +97,14 @@ func (all absences) away(now time.Time, s seat) bool {
 
 func (all absences) missed(now time.Time, s seat) bool {
 	a := all[s]
-	return (a.silence >= missedAfter || a.light && a.silence >= lightMissedAfter) && now.Sub(a.since) >= confirmMissed
+	return (a.silence >= missedAfter || a.light && a.silence >= a.lightLimit()) && now.Sub(a.since) >= confirmMissed
+}
+
+func (a absence) lightLimit() time.Duration {
+	if a.benched {
+		return benchedMissedAfter
+	}
+	return lightMissedAfter
 }
 
 // seemsLight reports whether a cell may be rescued early in the next moments, for the sake of its size.
@@ -105,7 +118,7 @@ func (all absences) seemsLight(id group.ID, now time.Time) bool {
 }
 
 func (a absence) pressing(now time.Time) bool {
-	return a.exposes && a.light && now.Sub(a.since) < lightMissedAfter+passPeriod
+	return a.exposes && a.light && now.Sub(a.since) < a.lightLimit()+passPeriod
 }
 
 // pressing reports whether some group may need a rescue in the next moments.

@@ -277,3 +277,11 @@ func TestAnUpgradedFleetGetsTheLayoutOfANewOne(t *testing.T) {
 	require.Equal(t, map[string]int{"r1": 2, "r2": 2}, successors)
 	require.Len(t, replicas, 20, "replicas that fail over together")
 }
+
+func TestALightGroupThatHasBenchedAVoterOutwaitsAShortOutage(t *testing.T) {
+	now, s := time.Now(), seat{firstCell, "r0-s0"}
+	for _, benched := range []bool{false, true} {
+		all := absences{s: {since: now.Add(-5 * time.Second), silence: 5800 * time.Millisecond, light: true, benched: benched}}
+		require.Equal(t, !benched, all.missed(now, s))
+	}
+}
