@@ -168,6 +168,9 @@ func (s *Session) serve(l *link) (moveTo []string) {
 	defer func() {
 		s.mu.Lock()
 		s.pipeline.link = nil
+		if moveTo == nil {
+			s.noteBreak(l)
+		}
 		s.unlock()
 		l.signal()
 		if moveTo == nil {

@@ -78,6 +78,11 @@ func (w *silenceWatch) options(dial func(context.Context, string) (net.Conn, err
 	}
 }
 
+// readSince reports whether anything has come from the node after a time.
+func (w *silenceWatch) readSince(at time.Time) bool {
+	return time.Duration(w.readAt.Load()) > at.Sub(w.origin)
+}
+
 // progress is nothing for a dialer that has no socket of the kernel's.
 func (w *silenceWatch) progress() socket.Progress {
 	w.mu.Lock()

@@ -3,9 +3,11 @@ package client_test
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 )
 
@@ -65,5 +67,49 @@ func TestMissingConfirmationsEndNoStall(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 			s.b.locked(func() { s.holds(s.b.stalled, "the stall has ended") })
 		}
+	})
+}
+
+// timedOutConn is a limitedConn that the kernel ends 6 s after it has clogged.
+type timedOutConn struct{ limitedConn }
+
+func (c *timedOutConn) Write(data []byte) (int, error) {
+	if !c.clogged && len(data) > c.limit {
+		time.AfterFunc(6*time.Second, func() { _ = c.Close() })
+	}
+	return c.limitedConn.Write(data)
+}
+
+func TestAConnectionThatTimesOutWithinAGraceStillShowsAStall(t *testing.T) {
+	playThrough(t, client.Controller{}, []string{"a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		return &timedOutConn{limitedConn{Conn: conn, limit: 8950}}, err
+	}, func(s *scene) {
+		lease := s.inherit()
+		s.a.locked(func() { s.a.grace = 4 * time.Second })
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(s.Context(), 2*time.Second)
+		defer cancel()
+		_, err := lease.Put(ctx, make([]byte, 16<<10))
+		s.is(err, client.ErrUnknown)
+		time.Sleep(6 * time.Second)
+		s.a.locked(func() { s.holds(s.a.stalled, "the write was forgotten") })
+		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestAGraceHidesNoGrantThatWasSentAndDoesNotArrive(t *testing.T) {
+	var hole atomic.Bool
+	playThrough(t, client.Controller{}, []string{"a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		return &deafConn{Conn: conn, hole: &hole}, err
+	}, func(s *scene) {
+		s.a.locked(func() { s.a.grace = 2 * time.Second })
+		time.Sleep(time.Second)
+		hole.Store(true)
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Sent: 1})
+		s.a.push(at(1, 10, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Value: make([]byte, 4<<10)}})
+		time.Sleep(4900 * time.Millisecond)
+		s.a.locked(func() { s.holds(s.a.stalled, "the session is not stalled") })
 	})
 }
