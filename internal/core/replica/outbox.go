@@ -53,7 +53,7 @@ func (r *Replica) siteOf(replica uint64) string {
 
 func (r *Replica) enqueue(message *raftpb.Message) {
 	p := r.peer(r.siteOf(message.GetTo()))
-	if p == nil || r.sparesRead(p, message) || r.letsWitnessRest(p) {
+	if p == nil || r.sparesRead(p, message) || r.sparesWitness(p, message) {
 		return
 	}
 	switch message.GetType() {

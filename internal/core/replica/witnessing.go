@@ -52,7 +52,8 @@ func (r *Replica) urgesWitness() bool { return r.now < r.steering.urgesWitnessUn
 
 // needsWitnessOf reports whether a leader wants a peer to do its part.
 func (r *Replica) needsWitnessOf(p *peer) bool {
-	return r.role == raft.StateLeader && (r.urgesWitness() || r.steering.countsOnWitness && !p.spare)
+	s := &r.steering
+	return r.role == raft.StateLeader && (r.urgesWitness() || s.countsOnWitness && !p.spare || s.tellsWitness && r.isWitness(p))
 }
 
 // letsWitnessRest reports whether a peer is a witness that its leader has no use for, since all full voters are on time.
@@ -60,12 +61,16 @@ func (r *Replica) letsWitnessRest(p *peer) bool {
 	if !p.Heartbeat.Witness || r.role != raft.StateLeader || r.witnessIsNeeded() || r.resigned || r.gaveWay() {
 		return false
 	}
-	late := func(site string) bool {
-		voter := r.peer(site)
-		return voter != nil && (!r.sound(r.membership.Seat(site), site) || r.now-voter.HeardAt > r.Scaled(detector.TwoMissedAfter))
-	}
 	current := p.Heartbeat.LastTerm == r.identity.Term && r.membership.Votes(p.Heartbeat.Replica)
-	return current && p.SoundFor() > detector.RestPeriod && !slices.ContainsFunc(r.membership.FullSites, late)
+	return current && p.SoundFor() > detector.RestPeriod && r.lateFullVoters(detector.TwoMissedAfter) == 0
+}
+
+// sparesWitness reports whether Raft's message would do nothing for a witness. Its heartbeats only bring the term, and confirm reads.
+func (r *Replica) sparesWitness(p *peer, message *raftpb.Message) bool {
+	if !p.Heartbeat.Witness || message.GetType() != raftpb.MsgHeartbeat {
+		return false
+	}
+	return len(message.Context) == 0 && p.Heartbeat.Term == message.GetTerm() || r.letsWitnessRest(p)
 }
 
 // planWitness takes the followers that keep up, nearest first, of which so many are needed. It puts a witness last unless that
@@ -104,18 +109,20 @@ func (r *Replica) attendWitnesses() time.Duration {
 		if r.witnessIsNeeded() && r.synced() > p.toldSynced {
 			p.heartbeatDue = true
 		}
-		if r.urgesWitness() && r.backedByProgress() > max(p.toldBacked, p.Heartbeat.LastIndex) {
+		if r.role == raft.StateLeader && r.steering.tellsWitness && r.backedByProgress() > max(p.toldBacked, p.Heartbeat.LastIndex) {
 			p.heartbeatDue = true
 		}
 	}
 	return next
 }
 
-// reviewNeed turns to the witness while the voters change, and when a commit is overdue. It returns when one will be.
+// reviewNeed urges the witness while the voters change, and once a commit is overdue and two full voters are missed. It returns
+// when to look again. If all are heard, the load is likelier to blame, and the leader only tells the witness what three have long had.
 func (r *Replica) reviewNeed() time.Duration {
 	s, commit := &r.steering, r.node.BasicStatus().GetCommit()
+	s.tellsWitness = false
 	if s.called != 0 || r.barrier > commit || !r.AppliedInTerm() {
-		s.urgesWitnessUntil = r.now + witnessUrgedFor
+		s.urgesWitnessUntil, s.tellsWitness = r.now+witnessUrgedFor, true
 		return never
 	}
 	if commit >= r.appended {
@@ -125,8 +132,21 @@ func (r *Replica) reviewNeed() time.Duration {
 	if r.now < due {
 		return due
 	}
-	s.urgesWitnessUntil = r.now + witnessUrgedFor
-	return never
+	if !s.countsOnWitness && r.lateFullVoters(TickPeriod+witnessSlack) >= 2 {
+		s.urgesWitnessUntil = r.now + witnessUrgedFor
+	}
+	s.tellsWitness = r.backedByProgress() > commit && (r.witnessIsNeeded() || r.now > due+TickPeriod)
+	return r.now + batchWindow
+}
+
+// lateFullVoters counts those that cannot vote, or have been silent for some time.
+func (r *Replica) lateFullVoters(silence time.Duration) (late int) {
+	for _, site := range r.membership.FullSites {
+		if p := r.peer(site); p != nil && (!r.sound(r.membership.Seat(site), site) || r.now-p.HeardAt > r.Scaled(silence)) {
+			late++
+		}
+	}
+	return late
 }
 
 func (r *Replica) sendMembership(p *peer) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func TestAWitnessStepsInWithinARoundTripWhenTheNearRegionIsLost(t *testing.T) {
 			owner := s.controllers[0]
 			s.network.split(s.region(1), s.sites)
 			near, far := s.network.RoundTrip("A", "B"), s.network.RoundTrip("A", "C")
-			s.writesOnceWithin(near*3/2+far+100*time.Millisecond, owner)
+			s.writesOnceWithin(max(near*3/2, replica.TickPeriod)+far+100*time.Millisecond, owner)
 			s.runFor(3 * time.Second)
 			s.writesOnceWithin(far+40*time.Millisecond, owner)
 		})
@@ -91,6 +92,20 @@ func TestAWitnessKeepsNothingAndHearsLittleOfTheCalm(t *testing.T) {
 		require.LessOrEqual(t, s.cell.messages["C2"]-messages, 5*2*6)
 		require.Empty(t, witness.disk.log)
 		require.Empty(t, witness.disk.generation(witness.disk.identity.Generation).values)
+	})
+}
+
+func TestAWitnessCostsFourDatagramsARoundWhileARegionIsDark(t *testing.T) {
+	withSix(t, 1, func(s scene, heir *controller) {
+		s.loseHomeOf(heir)
+		s.runFor(6 * time.Second)
+		messages, last := s.cell.messages["C2"], s.cell.last()
+		for range 100 {
+			heir.write(false, heir.holding(key))
+			s.runFor(100 * time.Millisecond)
+		}
+		// The rest are the leader's ticks, and an exchange with each other voter in a second or two.
+		require.LessOrEqual(t, s.cell.messages["C2"]-messages, 4*int(s.cell.last()-last)+10*15)
 	})
 }
 
