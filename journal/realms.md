@@ -27,6 +27,7 @@ They were compared on paper. Only the last was built.
 - We let a realm of two sites have cells of one voter. Such a cell never led: in a cluster of three sites or more, a node takes an only voter's disk for an image from before a growth. That guard stays, and a realm needs three sites.
 - We expected a recovery always to find another cell of the realm. With three regions of two sites, all its cells have the same voters and end together. The recovery now has a region found a new one.
 - A backup of one realm looked like any other to `revert`, which would have taken the other homes for new ones and deleted their records. It now leaves them alone.
+- An alias may lie in any home, and its pointer has the record's key. That would have put a realm's keys on disks outside, so such an alias is refused.
 
 ## Tests
 

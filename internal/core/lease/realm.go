@@ -29,3 +29,11 @@ func (s *State) noteRealm(c *session, operation *wire.Operation, controller *wir
 	c.Controller.Realm, c.Renewal = strings.Clone(controller.Realm), operation.Renewal
 	s.unsaved.session(c.id)
 }
+
+// inRealmWords qualifies "controller" in an error.
+func (s *State) inRealmWords() string {
+	if s.saved.Realm == "" {
+		return ""
+	}
+	return " in realm " + s.saved.Realm
+}

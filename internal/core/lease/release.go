@@ -45,7 +45,7 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 	if release.To != "" {
 		target := s.addressee(release, lot)
 		if target == nil {
-			return failure(wire.Code_NO_TARGET, "no controller named %q can take %q", release.To, r.key)
+			return failure(wire.Code_NO_TARGET, "no controller named %q%s can take %q", release.To, s.inRealmWords(), r.key)
 		}
 		result.Owner = target.name
 		next := succession{to: target.id, handed: true}

@@ -154,7 +154,9 @@ func (n *tenant) checkDisks(when string) {
 func (n *tenant) owners() map[string]int {
 	owners := map[string]int{}
 	for record, err := range n.clients[n.Regions-1].List(n.ctx, client.Filter{Prefix: "eu.", Values: true}) {
-		n.must(err)
+		if n.must(err); record.IsAlias {
+			continue
+		}
 		assert.Equal(n.t, residence.Mark, string(record.Value))
 		owners[strings.TrimPrefix(record.Owner, "smf@")]++
 	}
@@ -259,7 +261,13 @@ func TestVirtualRealmSplitsAndMovesWithin(t *testing.T) {
 		require.ErrorContains(n.t, n.moveHome(first.Homes[0], n.cells("")[0].Name), "belongs to realm eu")
 		require.ErrorContains(n.t, n.moveHome("r0-s0", first.Name), "belongs to no realm")
 		require.NoError(n.t, n.moveHome(first.Homes[0], "r2"))
-		require.Error(n.t, n.leases[0].Handoff(n.ctx, "smf@r1-s0"))
+		require.ErrorContains(n.t, n.leases[0].Handoff(n.ctx, "smf@r1-s0"), "in realm eu")
+		for _, abroad := range []client.Aliases{{Add: []string{"r1-s0/alias"}}, {Take: []client.Numbers{{Prefix: "r1-s0/ip/", First: 1, Last: 9}}}} {
+			_, err := n.leases[1].Put(n.ctx, []byte(residence.Mark), client.Aliasing(abroad))
+			require.ErrorContains(n.t, err, "must lie in a home of that realm")
+		}
+		_, err := n.leases[1].Put(n.ctx, []byte(residence.Mark), client.Aliasing(client.Aliases{Add: []string{"eu.07/alias"}}))
+		require.NoError(n.t, err)
 
 		n.follow(func(ctx context.Context, admin kestrelv1.AdminClient) (*kestrelv1.Progress, error) {
 			return admin.GrowRegion(ctx, &kestrelv1.GrowRegionRequest{Region: "r0", Cells: 2, OfRealm: true})

@@ -33,12 +33,15 @@ func (g *Server) checkAliases(who caller, batch *kestrelv1.BatchRequest, m *kest
 		return err
 	}
 	for _, alias := range change.Add {
-		if err := cmp.Or(checkAliasKey(who, alias), checkAddedOnce(batch, m, alias)); err != nil {
+		if err := cmp.Or(checkAliasKey(who, alias), checkAddedOnce(batch, m, alias), g.checkAliasRealm(m.Key, alias)); err != nil {
 			return err
 		}
 	}
 	for _, pool := range change.Take {
 		if err := cmp.Or(failure.OfInput(limits.Numbers(pool.GetPrefix(), pool.GetFirst(), pool.GetLast())), checkAliasKey(who, pool.GetPrefix())); err != nil {
+			return err
+		}
+		if err := g.checkAliasRealm(m.Key, pool.GetPrefix()); err != nil {
 			return err
 		}
 	}

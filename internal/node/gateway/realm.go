@@ -1,6 +1,15 @@
 package gateway
 
-import "google.golang.org/protobuf/proto"
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/node/failure"
+	"example.com/kestrel/internal/shared/limits"
+)
 
 // realm is that in which both the controller and this node are, since the values that it inherits pass through both.
 func (s *session) realm() string {
@@ -19,4 +28,22 @@ func (s *session) reviewRealm() {
 		described.Realm = realm
 		s.certified.CompareAndSwap(known, described)
 	}
+}
+
+// checkAliasRealm refuses an alias outside its record's realm, since its pointer would have the record's key.
+func (g *Server) checkAliasRealm(key, alias string) error {
+	if !slices.ContainsFunc(g.config.Topology().Regions, func(region topology.Region) bool { return region.Realm != "" }) {
+		return nil
+	}
+	realm, known := g.reads.RealmOf(limits.HomeOf(key))
+	if known && realm == "" {
+		return nil
+	}
+	switch its, alsoKnown := g.reads.RealmOf(limits.HomeOf(alias)); {
+	case !known || !alsoKnown:
+		return failure.New(kestrelv1.Failure_REFUSED, "this node knows no home of %q or of its alias %q: if that is new, ask again", key, alias)
+	case its != realm:
+		return failure.Invalid("%q belongs to realm %s, so its alias %q must lie in a home of that realm", key, realm, alias)
+	}
+	return nil
 }

@@ -16,16 +16,6 @@ func (f *feed) checkRealm(request *kestrelv1.FeedRequest) error {
 	return failure.OfInput(f.server.config.Topology().CheckInside(*f.realm, f.server.config.Site))
 }
 
-// realmOf goes by the root's map or else by that of the home's region, since either may be the newer here.
-func (s *Server) realmOf(home string, listed map[string]string) (realm string, known bool) {
-	if realm, known = listed[home]; known || s.config.Maps == nil {
-		return realm, true
-	}
-	cell, _ := s.config.Caller.Table().Home(home)
-	quorum := s.config.Maps.Atlas().Quorum(cell)
-	return quorum.GetRealm(), quorum != nil
-}
-
 // reviewRealms lets a backup's feed know the realms of new homes.
 func (f *feed) reviewRealms() {
 	if !f.forBackup || f.server.config.Maps == nil {
@@ -42,7 +32,10 @@ func (f *feed) wants(home string) bool {
 	if f.realm == nil {
 		return true
 	}
-	realm, known := f.server.realmOf(home, f.realms)
+	realm, known := f.realms[home]
+	if !known {
+		realm, known = f.server.RealmOf(home)
+	}
 	f.undecided = f.undecided || !known
 	return known && realm == *f.realm
 }
@@ -53,7 +46,7 @@ func (h *fedHome) tellRealm(batch *kestrelv1.FeedBatch) *kestrelv1.FeedBatch {
 		return batch
 	}
 	if batch.Realm = h.realm; batch.Realm == "" {
-		batch.Realm, _ = h.feed.server.realmOf(h.name, nil)
+		batch.Realm, _ = h.feed.server.RealmOf(h.name)
 	}
 	return batch
 }

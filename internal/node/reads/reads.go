@@ -235,7 +235,7 @@ func (s *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (
 		return nil, err
 	}
 	voters, _ := s.config.Caller.Table().Voters(answer.cell)
-	realm, _ := s.realmOf(home, nil)
+	realm, _ := s.RealmOf(home)
 	response := &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: s.config.Caller.Leader(answer.cell), Voters: voters, Realm: realm}
 	if request.Explain {
 		response.Explanation, err = s.explain(ctx, home, request.Key)
