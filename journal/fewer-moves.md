@@ -63,10 +63,24 @@ The two far regions can be reached only by paying. A far voter takes a *detour* 
 In the model, detours take the busiest and idlest regions from 75 and 53% to 73 and 57%. **Full evenness is not worth its copies:** 72 and 62% took 270 more, and over a minute longer to rest.
 So a voter that must move anyway needs a gain of 0.4 s, and any other 5 s. With a tenth of the records no cell changes a region.
 
+## On real machines
+
+One run had these changes, among many others, on 264 machines. It was at rest 25 s after its traffic began, but its set-up had stalled for a minute on one slow machine, and that hid the moves.
+The stewards made 438 copies for 317 cells. Each region began once its own load had ended, and rested about a minute later. Over 100 cells took a detour, which is a larger share than in the model.
+
+That run also showed **rescues copying cells 10 to 12 s after the fault, while the bursts still ran.** There were two causes.
+A cell stopped saying that it was failing over once it had dealt its records, long before their first writes. And 47 cells of other regions, which had lost their backups, waited for no failover but their own.
+They now wait for any region's, up to 15 s of silence. Three rescues also chose a dark site, which had answered a probe just before the loss.
+
 ## The forecast
 
-It had said 5.5 s for a gap of 16.5, and 4.1 s for one of 6.2. It gave a burst a fifth of a full machine, where the calm's work goes on, and now gives it a tenth.
-It also left out silently the cells that had not answered. For those, and where a needed voter's machine is over 80% busy, it now says "or more" and why. Neither of those runs has been repeated for it.
+It had said 5.5 s for a gap of 16.5, 4.1 s for one of 6.2, and 4.0 s for one of 13.4. It gave a burst all of a machine's idle time and a fifth of the rest.
+But those machines were full at 85%, and every one paid a quarter of a core more while a region was dark. The forecast now counts both, and gives a tenth of the rest.
+By arithmetic on those runs' mean machines it would have said about 14, 7 and 8 s. Its constants come from the same runs, and none has been repeated.
+
+On one machine, three drills of four were then within 0.2 s. The one with quotas was forecast at 8.3 s and took 3.7, where the old forecast had been near. Its use of the kernel is probably counted against the quota.
+
+The forecast also left out silently the cells that had not answered. For those, and where a needed voter's machine has nothing to spare, it now says "or more" and why.
 
 ## Left
 

@@ -108,7 +108,7 @@ func describeUnknowns(f *placement.Forecast) (unknowns []string) {
 		unknowns = append(unknowns, fmt.Sprintf("too little is known of %d of its cells", f.Unknown))
 	}
 	if len(f.Crowded) > 0 {
-		unknowns = append(unknowns, fmt.Sprintf("machines are over 80%% busy at %d of the voters that it needs, such as %s", len(f.Crowded), f.Crowded[0]))
+		unknowns = append(unknowns, fmt.Sprintf("machines have no time to spare at %d of the voters that it needs, such as %s", len(f.Crowded), f.Crowded[0]))
 	}
 	return unknowns
 }

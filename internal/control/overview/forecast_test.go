@@ -80,7 +80,7 @@ func TestTheForecastCountsTheCalmAndSaysWhenItCannotKnow(t *testing.T) {
 	require.Greater(t, crowded.FailoverMs, idle.FailoverMs+500)
 	require.False(t, crowded.Bearable)
 	require.Contains(t, About(crowded), "or more")
-	require.Contains(t, Why(crowded), "over 80% busy at 1 of the voters that it needs, such as "+voters[4])
+	require.Contains(t, Why(crowded), "no time to spare at 1 of the voters that it needs, such as "+voters[4])
 
 	witness, _ := withheld(1.2, 5)
 	require.True(t, witness.Bearable)

@@ -17,8 +17,9 @@ const (
 	dearEvent, cheapest = 540e-6, 0.25
 	// A site at rest costs as much as so many events a second.
 	siteRate = 100
-	// The calm's work goes on through a failover, and yields only this share of a machine to it.
-	yieldedShare = 0.1
+	// A machine is full once usableShare of its time is used. The calm's work goes on through a failover, and is stirred times as
+	// dear then, since all nodes look for the lost ones. A full machine yields only yieldedShare of itself to the burst.
+	usableShare, stirred, yieldedShare = 0.85, 1.22, 0.1
 )
 
 // Resource is something that a fleet can be short of.
@@ -42,7 +43,7 @@ type Forecast struct {
 	Site, Region string
 	// Lacking is what the others lack to carry on for good: cores, or bytes.
 	Lacking map[Resource]float64
-	// Unknown counts the cells that were left out. Crowded has the needed voters whose machines have little to spare. Such a
+	// Unknown counts the cells that were left out. Crowded has the needed voters whose machines have nothing to spare. Such a
 	// machine's work also grows with its lateness, which no figure of the calm shows. With either, Gap is only the least.
 	Unknown int
 	Crowded []string
@@ -139,10 +140,13 @@ func (l *loss) add(id group.ID, held uint64) bool {
 	return true
 }
 
-// pace is the cores that a machine has for the burst.
-func (l *loss) pace(m *machine) float64 {
-	return max(m.available-m.calm+l.freed[m], 0) + yieldedShare*m.available
+// spare is the cores that a machine leaves idle in a failover, without the burst.
+func (l *loss) spare(m *machine) float64 {
+	return max(usableShare*m.available-stirred*(m.calm-l.freed[m]), 0)
 }
+
+// pace is the cores that it has for the burst.
+func (l *loss) pace(m *machine) float64 { return l.spare(m) + yieldedShare*m.available }
 
 // heirsOn adds up the work of the heirs on a machine, if each region's is shared evenly among its sites.
 func (l *loss) heirsOn() map[*machine]float64 {
@@ -179,7 +183,7 @@ func (l *loss) slowestCell(f *Forecast) (longest float64) {
 			longest, f.Limit, f.Site = took, limit, site
 		}
 		for _, site := range quickest[:l.needed[i]] {
-			if m := l.waits.machines[site]; m.available-m.calm+l.freed[m] < shortShare*m.cores && !slices.Contains(f.Crowded, site) {
+			if l.spare(l.waits.machines[site]) == 0 && !slices.Contains(f.Crowded, site) {
 				f.Crowded = append(f.Crowded, site)
 			}
 		}
