@@ -61,4 +61,4 @@ Three regions, 80 to 120 ms apart, on real processes. The earlier figures are th
 ## How it is tested
 
 `TestARecordListsAnAliasOnlyWhileItsPointerNamesIt` takes the protocol's steps on two real cell states in random order, late, twice or never, with restarts, moves and deposed owners. With the void left out, 24 of its 40 seeds fail.
-`TestVirtualAliasesAndNumbersNameOneRecordThroughFaults` runs ten rivals against nine real nodes that die, pause and move homes, and checks about 2,200 calls against a feed.
+`TestVirtualAliasesAndNumbersNameOneRecordThroughFaults` runs ten rivals against nine real nodes that die, pause and move homes, and checks about 2,200 calls against a feed. It catches a lookup that trusts the pointer alone.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -143,10 +144,15 @@ func TestASessionFollowsItsSubscriber(t *testing.T) {
 	}
 }
 
-func (f *fleet) flowOf(id ID) *flow {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.flows[id]
+// flowOf waits until the subscriber's chain is installed.
+func (f *fleet) flowOf(id ID) (found *flow) {
+	require.Eventually(f.t, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		found = f.flows[id]
+		return found != nil
+	}, patience, 10*time.Millisecond)
+	return found
 }
 
 func TestASubscriberIsFoundByPhoneAndByAddress(t *testing.T) {
@@ -180,12 +186,13 @@ func TestAHopHasCoresOfItsOwnWhileItIsServed(t *testing.T) {
 	host := client.HostReport{ID: "box", Attrs: map[string]float64{"cores_capacity": 2}, Labels: map[string]string{"reserve_in": "r0-s0"}}
 	// A host's first reports, and those that are late, find it no work.
 	require.Eventually(t, func() bool {
-		_ = first.Detach(t.Context(), bob)
+		if err := first.Detach(t.Context(), bob); err != nil && !errors.Is(err, client.ErrNotFound) {
+			return false
+		}
 		f.awaitServer(bob, nil)
 		if f.Operator.Report(t.Context(), host) != nil || first.Attach(t.Context(), bob) != nil {
 			return false
 		}
-		first.serves(bob)
 		return f.flowOf(bob).host == "box"
 	}, 4*patience, 200*time.Millisecond)
 	require.NoError(t, first.Detach(t.Context(), bob))

@@ -89,28 +89,6 @@ func TestAliasesAndNumbersAreSetByCommandsAndGoWithTheirRecord(t *testing.T) {
 	o.Expect(3, "aliases=r0-s1/ip/7", "hold", "r0-s0/third", "--create", "value", "--take", "r0-s1/ip/7-7", "--expire-unwritten", "3s")
 }
 
-func TestAWriteBehindOneThatAddsAnAliasKeepsItsPlace(t *testing.T) {
-	t.Parallel()
-	o := startOperator(t, 2)
-	c := o.Dial()
-	session := o.Session(c, client.Controller{Name: "owner"})
-	_, err := session.Create(t.Context(), "r0-s0/rival", nil, client.Aliased(adding("r0-s1/taken")))
-	require.NoError(t, err)
-	lease, err := session.Create(t.Context(), "r0-s0/record", nil)
-	require.NoError(t, err)
-	changes := []client.Aliases{adding("r0-s1/a"), adding("r0-s1/taken"), {Remove: []string{"r0-s1/a"}}, adding("r0-s1/b")}
-	outcomes := make([]chan error, len(changes))
-	for i, change := range changes {
-		outcomes[i] = make(chan error, 1)
-		lease.PutAsync(nil, func(_ uint64, err error) { outcomes[i] <- err }, client.Aliasing(change))
-	}
-	for i, wanted := range []error{nil, client.ErrAliasTaken, nil, nil} {
-		require.ErrorIs(t, <-outcomes[i], wanted, i)
-	}
-	require.Equal(t, []string{"r0-s1/b"}, lease.Aliases())
-	requireResolves(t, c, "r0-s1/b", lease.Key())
-}
-
 func TestAliasesNeedTheirOwnRightsAndQuota(t *testing.T) {
 	t.Parallel()
 	u := user{T: t, Cluster: launchtest.Start(t, launch.Spec{Sites: []int{1}, ClientTLS: true})}

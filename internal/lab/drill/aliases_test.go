@@ -126,12 +126,17 @@ type tenure struct {
 	mayBegin, surelyBegun, mayEnd, isEnded time.Time
 }
 
-// cause finds the write that made a change. Of several deletes under one fence it takes the first.
+// cause finds the write that made a change. Of several deletes under one fence it takes the one that was acknowledged, or else the first that may have applied.
 func (h *aliasHistory) cause(change client.Change) *aliasCall {
 	if change.Kind == client.Deleted {
-		return h.calls[slices.IndexFunc(h.calls, func(call *aliasCall) bool {
-			return call.deletes && call.key == change.Record.Key && call.fence == change.Record.Fence
-		})]
+		for _, outcome := range []error{nil, client.ErrUnknown, client.ErrRefused, client.ErrFenced} {
+			for _, call := range h.calls {
+				if call.deletes && call.key == change.Record.Key && call.fence == change.Record.Fence && errors.Is(call.err, outcome) {
+					return call
+				}
+			}
+		}
+		return &aliasCall{err: errors.New("nobody has deleted the record")}
 	}
 	var place int
 	_, _ = fmt.Sscan(string(change.Record.Value), &place)
@@ -332,6 +337,8 @@ func TestVirtualAliasesAndNumbersCostOneRoundTripHoweverFullThePool(t *testing.T
 			t.Logf("plain creations take %v, and the slowest with three aliases and a number %v", plain, slowest)
 			assert.Less(t, slowest, (plain[0]+slices.Max(plain[:]))*5/4)
 
+			requireAliasingKeepsOrder(d.ctx, t, session, d.siteName(d.region(0))+"/ordered", d.siteName(d.region(2))+"/id/")
+
 			// Rivals for the same aliases, in either order, do not hold each other up for good.
 			var rivals sync.WaitGroup
 			outcomes := make([]error, 24)
@@ -351,4 +358,20 @@ func TestVirtualAliasesAndNumbersCostOneRoundTripHoweverFullThePool(t *testing.T
 		}}
 		requirePassed(t, playVirtually(t, scenario, testOptions(t, scenario)))
 	})
+}
+
+// requireAliasingKeepsOrder sends writes behind some that must first claim their aliases. The one that ends in 0 is taken.
+func requireAliasingKeepsOrder(ctx context.Context, t *testing.T, session *client.Session, key, prefix string) {
+	lease, err := session.Create(ctx, key, nil)
+	require.NoError(t, err)
+	changes := []client.Aliases{{Add: []string{prefix + "a"}}, {Add: []string{prefix + "0"}}, {Remove: []string{prefix + "a"}}, {Add: []string{prefix + "b"}}}
+	outcomes := make([]chan error, len(changes))
+	for i, change := range changes {
+		outcomes[i] = make(chan error, 1)
+		lease.PutAsync(nil, func(_ uint64, err error) { outcomes[i] <- err }, client.Aliasing(change))
+	}
+	for i, wanted := range []error{nil, client.ErrAliasTaken, nil, nil} {
+		require.ErrorIs(t, <-outcomes[i], wanted, i)
+	}
+	require.Equal(t, []string{prefix + "b"}, lease.Aliases())
 }
