@@ -16,3 +16,6 @@
 - **On a pressed node** the case failed 6 of 8 runs, with 15.4 to 20 s. A failover and one wait make a node pressed, and its grace of 1.6 s or more put off each heir's probe.
   A grace now excuses no event that the node says it has sent, unless the connection has passed something since (`TestAGraceHidesNoGrantThatWasSentAndDoesNotArrive`, which failed before).
   The dead owner's own patience still counts, so the margin is about 1 s on an idle machine, and less on a full one.
+- **A pressed node did not find its links narrow,** which failed `cut-sites-fail-one-by-one` (over 45 s), `cut-standby-starts-anew-at-neighbour` (16.5 s) and `checked-site-loses-own-leases` in one crowded run.
+  Its sessions renew every 0.4 s, so the silence after a lost padded datagram passed for a link that flaps, and a lossy lane is never narrow. Only unpadded datagrams now show flapping
+  (`TestANarrowWayIsFoundAndStaysSoWhenRenewalsAreFew`, which failed before).

@@ -16,6 +16,8 @@ type lane struct {
 	at                         int
 	askedAt, heardAt, probedAt time.Duration
 	lastAskedAt, lostAt        time.Duration
+	// plainAskedAt is askedAt without the padded datagrams, which a narrow way loses however sound it is.
+	plainAskedAt time.Duration
 	// cells are those whose permits may name its supports.
 	cells cellSet
 	width width
@@ -44,6 +46,9 @@ func (l *lane) ask(now time.Duration, message *wire.SponsorMessage) {
 	message.Lane = l.id
 	message.Number = l.sent
 	l.width.pad(now, message)
+	if len(message.Padding) == 0 {
+		l.plainAskedAt = min(l.plainAskedAt, now)
+	}
 }
 
 // heard takes any answer. One from the first candidate brings the lane back to it, so that all nodes come to agree.
@@ -52,7 +57,7 @@ func (h *Holder) heard(now time.Duration, l *lane, from string, answer *wire.Spo
 		h.replace(l, 0)
 	}
 	if from == l.site() {
-		l.askedAt = Never
+		l.askedAt, l.plainAskedAt = Never, Never
 		l.heardAt = now
 		if answer.Lane == l.id && answer.Number <= l.sent {
 			if answer.Number > l.answered+1 {
@@ -93,7 +98,7 @@ func (l *lane) count(number uint64) {
 
 // flaps reports whether a lane that has just had a gap is silent again, for half as long again as it was back.
 func (l *lane) flaps(now time.Duration) bool {
-	return l.run < longRun && now-l.askedAt > period*time.Duration(l.run)*3/2
+	return l.run < longRun && now-l.plainAskedAt > period*time.Duration(l.run)*3/2
 }
 
 // replace changes a lane's sponsor. The old one must not tell of the silence that follows: if two did so before the
@@ -111,7 +116,7 @@ func (h *Holder) replace(l *lane, with int) {
 	l.at = with
 	l.width = width{}
 	l.timed, l.usual, l.late = 0, 0, 0
-	l.askedAt = Never
+	l.askedAt, l.plainAskedAt = Never, Never
 }
 
 func (s *session) uses(l *lane) bool {
@@ -241,7 +246,7 @@ func (h *Holder) laneFor(origin string, post Post) *lane {
 		}
 	}
 	h.lanesMade++
-	made := &lane{id: h.lanesMade, run: longRun, post: post, candidates: candidates, askedAt: Never, heardAt: longAgo, lostAt: longAgo, share: 1}
+	made := &lane{id: h.lanesMade, run: longRun, post: post, candidates: candidates, askedAt: Never, plainAskedAt: Never, heardAt: longAgo, lostAt: longAgo, share: 1}
 	h.lanes = append(h.lanes, made)
 	return made
 }

@@ -89,3 +89,16 @@ func TestAnOwnerThatWorksOnANarrowWayOutlivesMovesAndOutages(t *testing.T) {
 func TestAnOutageOfAboutAPermitStillEvictsOnANarrowWay(t *testing.T) {
 	require.False(t, outlivesOnNarrowWay(t, limits.DefaultTTL, 11*time.Second))
 }
+
+// The sessions of a pressed node renew half as often, so a padded datagram that is lost leaves a longer silence.
+func TestANarrowWayIsFoundAndStaysSoWhenRenewalsAreFew(t *testing.T) {
+	s := newStage(t)
+	s.start(limits.DefaultTTL)
+	s.narrow = true
+	for s.now < 30*time.Second {
+		for _, s.controller = range []string{"renews", "hangs"} {
+			s.run(period)
+		}
+		require.True(t, s.now < 7*time.Second || s.holder.narrow(), "at %v", s.now)
+	}
+}
