@@ -48,6 +48,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Who stands by with which cell](standby-planning.md): dividing capacity among cells.
 - [Moving room to the cell that needs it](calling-for-room.md): a gap that does not grow with the cells.
 - [Dealing a burst as fast as heirs take it up](paced-dealing.md): slow heirs, wanted records, and heirs at the voters' sites.
+- [A burst in a slow cell](a-burst-in-a-slow-cell.md): what waits in front of touches and owners' writes, and what wanted records cost.
 - [Near heirs](near-heirs.md): keeping a record at its owner's site or in its region.
 - [The slowest requests of a failover](slowest-requests.md): stalls of records that do not move.
 - [The last tenths of a second](last-tenths.md): where a site's failover goes beyond its floor, and the limits of the rest.

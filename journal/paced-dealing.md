@@ -78,7 +78,7 @@ That more than doubles the gap on narrow links, as the last row shows, and gains
 The first build with a window ran four times on 67 machines, with other changes beside it. The gap at p99 was 8.66, 7.86, 5.19 and 6.17 s, against 7.69 s in one run before.
 **Wanted records took 3.37 s at the median and 6.30 s at p99,** where all took 5.26 and 8.66. The target of 2.5 s is missed.
 
-That was not traced. By reading, a node that asks has to find and dial the cell's new leader first, so its acquire arrives after the first deal. It and the first write then each wait for a commit behind a window of others' writes.
+That was [traced later](a-burst-in-a-slow-cell.md#wanted-records). By reading, a node that asks has to find and dial the cell's new leader first, so its acquire arrives after the first deal. It and the first write then each wait for a commit behind a window of others' writes.
 
 In those runs the table of the last cells has up to six ending within 0.2 s of each other, and we looked for a timer that they share. The leaders' logs of a later run show that two of them had dealt everything 3 and 5 s before.
 The table files a record under the cell of its owner's site, and handoffs give most sites a few records of other cells. So the slowest cell's time probably shows in the other rows.
