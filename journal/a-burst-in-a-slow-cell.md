@@ -89,10 +89,13 @@ We tried to keep the log for an absent voter, up to three quarters of the state'
   Since, it took 39 s and proposed to end one, and in another run 55 s and at least 30. A bound on all of a voter's pages would let a few slow heirs hold up the rest.
 - An heir that is alone at its site has no other session whose pages could excuse its wait.
 - Inherited records are written from 28 sites where their owners had five, so a cell's routine frames stay several times as many.
-- Heavy was not run. Nor were the burst's older special cases switched off in turn.
+- With a witness, which had just become the default, that slow cell took 15.1 s on virtual time, where five voters took 10.6. Its heartbeats were the largest extra item.
+- That run took 15.4 s without standing aside, and 14.4 s without shedding subscribers either. So they gain nothing where all voters are slow. They stay for the case of one slow voter, which was not run.
+- Heavy was not run, and the burst's other special cases were not switched off in turn.
 
 ## Wrong guesses
 
 - We expected the register to need a new excuse for slow cells. Each eviction that we reproduced began with a queue that should not have been there.
 - A narrow link on virtual time has no congestion control, and collapses with any build. Slow syncs make a better slow cell.
+- The first rule against late preparing also kept an heir from preparing again after its subscription had moved, and over a third of its copies were not sent.
 - We first blamed the subscriptions for all of the askers' padding. Half was the gateway's.

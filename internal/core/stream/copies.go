@@ -20,16 +20,26 @@ var headerRoom [64]byte
 
 // noteOffer takes an operation that is being queued. A node stands by with a cell once it has offered room or joined a queue there.
 func (c *Caller) noteOffer(g *groupState, op *Operation) {
-	if g.preparesAt.IsZero() && (op.Body.GetAttach().GetCapacity() > 0 || op.Body.GetAcquire().GetQueue()) {
+	switch {
+	case g.inherits:
+		return
+	case op.Body.GetAttach().GetCapacity() > 0:
+		g.inherits = true
+	case g.preparesAt.IsZero() && op.Body.GetAcquire().GetQueue():
 		g.preparesAt = c.now.Add(prepareAfter)
-		c.reconsider(g, -1)
+	default:
+		return
 	}
+	c.reconsider(g, -1)
 }
 
-// mayPrepare reports whether the node has stood by since before any failover that is under way. One that comes in the midst
-// of it asks for a record or two, and its handshakes and padding would compete with the burst.
+// mayPrepare reports whether the node has offered room, or has been queued since before any failover that is under way. One that
+// comes in the midst of it asks for a record or two, and its handshakes and padding would compete with the burst.
 func (c *Caller) mayPrepare(u *Subscription, reply *wire.Reply) bool {
 	g := u.group
+	if g.inherits {
+		return true
+	}
 	if len(reply.Survivors) > 0 && !c.reached(g.preparesAt) {
 		u.reviewAt = g.preparesAt
 		return false

@@ -97,7 +97,8 @@ type groupState struct {
 	// called counts the calls since calledAt that found no connection.
 	called   int
 	calledAt time.Time
-	// preparesAt is zero unless the node stands by with the cell.
+	// inherits says that the node has offered the cell room. preparesAt is zero unless it has joined a queue there.
+	inherits   bool
 	preparesAt time.Time
 	// survivors are the voters that would take this node's first writes after the loss of the leader's region.
 	survivors []string
