@@ -66,7 +66,7 @@ So a voter that must move anyway needs a gain of 0.4 s, and any other 5 s. With 
 ## On real machines
 
 One run had these changes, among many others, on 264 machines. It was at rest 25 s after its traffic began, but its set-up had stalled for a minute on one slow machine, and that hid the moves.
-The stewards made 438 copies for 317 cells. Each region began once its own load had ended, and rested about a minute later. Over 100 cells took a detour, which is a larger share than in the model.
+The stewards made 438 copies for 317 cells. Each region began once its own load had ended, and rested about a minute later. Some 110 of their changes took a far voter to another region, which is a larger share than in the model.
 
 That run also showed **rescues copying cells 10 to 12 s after the fault, while the bursts still ran.** There were two causes.
 A cell stopped saying that it was failing over once it had dealt its records, long before their first writes. And 47 cells of other regions, which had lost their backups, waited for no failover but their own.
