@@ -166,3 +166,10 @@ After that review, the three cases of `density` went back on `default-voters.txt
 It failed in one run of ten, because the first leader never logged "no space left". The disks were filled only once, and that node wrote on for all 10 s with nothing free, most likely in the room that its own checkpoints freed.
 The drill now fills the disks again every half second. Its length and its checks are the same, and it then passed 20 runs of 20.
 A model-made review found it at least as strict, and the cause fitting but unproved: the log also reuses its files, so the failure could recur. On its advice, a filling that leaves room is tried once more.
+
+## Changes from the runs under crowding
+
+| Test | Change |
+|---|---|
+| `TestAnOwnerLeftWithAnOutdatedVoterIsConfirmedOrReplaced` | Its one request for other voters met a change of leaders in 3 seeds of 20, and a fix elsewhere made its own seed one of them. It now repeats a refused request, within the same 10 s, and plays 20 seeds |
+| The audit's end | It stops all its controllers before it kills any. No rule of its checker has changed |

@@ -12,6 +12,6 @@
 - **On crowded cores** the case failed again. A light cell's parent replaced the benched voter after 5 s, so it did that just as the cut healed, and took it back a second later.
   The voter had been dismissed meanwhile, and its site rested for 2 s before it started another replica.
   - That rest is against stale heartbeats, so one that names the site in a later entry than the dismissal now ends it (`TestASiteThatIsNamedAgainDoesNotRestAfterItsDismissal`).
-    The case still failed 2 of 10 runs. In five that we traced the rescue always came, and the voter needed 3.2 to 3.7 s of its 4, or more.
+    The case still failed 2 of 14 runs. In five that we traced the rescue always came, and the voter needed 3.2 to 3.7 s of its 4, or more.
   - A light group that has benched a voter now waits 6 s. With 6.5 s it missed what the stewards' tests demand of a rescue. **That moves the window, and does not close it:**
     after an outage of just over 6 s, five voters are exposed for some 3.5 s. It is part of [a known issue](moving-split-stops-cell.md).

@@ -13,7 +13,7 @@
   A waiter or standby that the page does not reach counts as cut off even if it would not have been chosen, and so loses its place and any records whose small writes still passed. Standbys at the cut owner's site are spared, since they come last.
   A starved cell checks nobody, and libraries of 0.4.0 notice nothing.
 - **Tests:** the case, which failed before; `TestAWaiterIsSentALargePageOnceItsOwnerIsCutOff` in `internal/node/gateway`, which fails without the check; and `TestOnlyThoseWhoCouldFollowACutOwnerAreSentAPageAsLargeAsItsGrants` in `internal/core/lease`.
-- **On a pressed node** the case failed 6 of 8 runs, with 15.4 to 20 s. A failover and one wait make a node pressed, and its grace of 1.6 s or more put off each heir's probe.
+- **On a pressed node** the case failed 6 of 9 runs, with 15.4 to 20 s. A failover and one wait make a node pressed, and its grace of 1.6 s or more put off each heir's probe.
   A grace now excuses no event that the node says it has sent, unless the connection has passed something since (`TestAGraceHidesNoGrantThatWasSentAndDoesNotArrive`, which failed before).
   The dead owner's own patience still counts, so the margin is about 1 s on an idle machine, and less on a full one.
 - **A pressed node did not find its links narrow,** which failed `cut-sites-fail-one-by-one` (over 45 s), `cut-standby-starts-anew-at-neighbour` (16.5 s) and `checked-site-loses-own-leases` in one crowded run.
