@@ -123,9 +123,11 @@ func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kes
 	}
 	for i, g := range s.groups {
 		for _, name := range groups[i].Voters {
-			heard(name, slices.ContainsFunc(g.Status.GetPeers(), func(p *wire.ReplicaStatus_Peer) bool {
-				return p.Site == name && probe.Hears(p)
-			}), g.Echoes[name])
+			up := slices.ContainsFunc(g.Status.GetPeers(), func(p *wire.ReplicaStatus_Peer) bool { return p.Site == name && probe.Hears(p) })
+			// A witness speaks seldom, so it is missed seconds after its death. Until then only its own answer shows that it is up.
+			if !up || name != groups[i].Witness || g.Echoes[name] != nil {
+				heard(name, up, g.Echoes[name])
+			}
 			if site := sites[name]; site != nil {
 				site.Replicas++
 			}
