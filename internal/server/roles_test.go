@@ -25,7 +25,7 @@ import (
 
 // trespasses has, by the name of a field, a value that aims a request at what belongs to somebody else.
 var trespasses = map[protoreflect.Name]any{
-	"key": "r0-s0/theirs/a", "prefix": "r0-s0/theirs/", "id": "their-host", "to": "them",
+	"key": "r0-s0/theirs/a", "alias": "r0-s0/theirs/a", "prefix": "r0-s0/theirs/", "id": "their-host", "to": "them",
 	"session": "a token of no open session", "fence": uint64(1), "request_id": uint64(1), "sequence": uint64(1),
 }
 
@@ -94,7 +94,7 @@ func everyMethodIsGuarded(s secured) {
 		"agent":                {issue("agent/own-host"), ""},
 		"viewer":               {issue("viewer/v", "--read-prefix", "r0-s0/mine/"), "Search Status Failovers Controllers"},
 		"controller":           {issue("controller/writes", "--prefix", "r0-s0/mine/"), controls + " Peers"},
-		"read-only controller": {issue("controller/reads", "--read-prefix", "r0-s0/theirs/"), controls + " Get List Watch Feed Locate"},
+		"read-only controller": {issue("controller/reads", "--read-prefix", "r0-s0/theirs/"), controls + " Get Resolve List Watch Feed Locate"},
 	} {
 		conn, err := grpc.NewClient(s.Sites[0].Addr, grpc.WithTransportCredentials(credentials.NewTLS(caller.config)))
 		require.NoError(s, err)
