@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
 )
 
@@ -70,17 +71,20 @@ func burdens(fleet *topology.Topology) map[string]burden {
 	}
 	// losses has, for each region, the occasions at which it takes a burst.
 	losses := map[string]map[string]bool{}
-	for _, group := range placement.Genesis(fleet) {
+	for _, quorum := range placement.Genesis(fleet) {
 		size, bursts := 0.0, []float64{successorCost, senderCost}
-		for _, home := range group.Homes {
+		for _, home := range quorum.Homes {
 			size += worth[home]
 		}
-		for rank, voter := range group.Voters {
-			bySite[voter][groupOccasion+group.ID.String()] = sameGroupCost
+		for rank, voter := range quorum.Voters {
+			bySite[voter][groupOccasion+quorum.ID.String()] = sameGroupCost
+			if voter == group.Witness(quorum.Voters) {
+				continue
+			}
 			if calm[voter] += size * followerCost; rank == 0 {
 				calm[voter] += size * (leaderCost - followerCost)
 			}
-			if region, loss := fleet.RegionOf(voter), "loss of "+group.Region; region != group.Region && size > 0 {
+			if region, loss := fleet.RegionOf(voter), "loss of "+quorum.Region; region != quorum.Region && size > 0 {
 				if losses[region] == nil {
 					losses[region] = map[string]bool{}
 				}
