@@ -59,9 +59,13 @@ We did not trace the 4.43. Its calm was slow too. Before the witness rested, its
 `density/far-voter-falls-behind` offers 600 writes of 16 KiB a second to nodes of 256 MB. Six full voters saved about 300 and gave no verdict. With a witness it passes, and the first grant came after 2.2 s.
 Spin checks the witness in up to 9.8 million states, and rejects five broken variants.
 
+On 264 machines, the groups' datagrams nearly doubled while a region was dark. By our reading, any late commit had all five full voters tell the witness of each sync, and on busy machines most were late.
+That now takes two silent voters. With fewer answers and no needless heartbeats of Raft's, a simulated witness has 542 messages for 102 commits, where it had 744. That was not measured again on real machines.
+There the expiry committed at 1.81 s, against 1.58 s for five voters on a smaller and quicker fleet. The witness's sync follows its neighbour's, and we have no way to overlap them.
+
 ## The price
 
 - A calm write waits for four full voters. If the witness's region is the nearer one, the leader counts on the witness only where that saves a quarter of the time, since each round then costs four datagrams.
 - After a region's loss the cell needs all three full survivors, as five voters do. Six full ones needed three of four.
-- If the near region is lost, the first commit waits half a round trip and 40 ms longer than with five.
+- If the near region is lost, the first commit waits until two voters have been silent for 240 ms, and then for the far round trip.
 - A write may be on three disks, where six full voters had four. If two of those are away and the third has gone back, the witness stops the group. That is three faults, which five voters would answer with a loss.
