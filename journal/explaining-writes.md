@@ -23,7 +23,9 @@ The leader counts each frame's operations without decoding them, and adds up thr
 |---|---|---|
 | In the leader's region | 81.4 ms | 83.3 ms |
 | In a region without a voter | 161.3 ms | 163.8 ms |
-| In the leader's region, with syncs of 120 ms | 218.6 ms | 228.9 ms |
+| In the leader's region, with syncs of 120 ms | 215 to 219 ms | 229 to 237 ms |
+
+With slow disks it is too high, probably because the mean includes other writers' commands, which come in the middle of a sync.
 
 On real processes, in five regions 80 to 200 ms apart, the command took 0.5 to 1.1 s.
 

@@ -57,6 +57,7 @@ func TestVirtualExplanationsMatchWhatWritesTake(t *testing.T) {
 			home := d.siteName(d.region(0))
 			operator := d.clientAt(d.region(1)[0])
 			defer operator.Close()
+			var syncTime time.Duration
 			explain := func(site int32, name string) (client.Explanation, *kestrelv1.StatusResponse) {
 				c := d.clientAt(site)
 				defer c.Close()
@@ -72,7 +73,8 @@ func TestVirtualExplanationsMatchWhatWritesTake(t *testing.T) {
 				d.must(err)
 				took := stop()
 				t.Logf("%s: writes took %v, and the explanation is %+v", name, took, e)
-				assert.InDelta(t, took, e.Write, float64(took/10+5*time.Millisecond), name)
+				// The mean is of all the cell's commands. Others' come at any time, and so wait about half of a sync for a slow disk.
+				assert.InDelta(t, took, e.Write, float64(took/10+5*time.Millisecond+syncTime/2), name)
 				assert.Equal(t, name+"@"+d.fleet[site].Name, e.Owner)
 				assert.False(t, slices.ContainsFunc(e.Steps, func(step client.Step) bool { return !step.Measured }), name)
 				return e, status
@@ -96,8 +98,9 @@ func TestVirtualExplanationsMatchWhatWritesTake(t *testing.T) {
 			assert.Contains(t, strings.Join(status.Warnings, " "), "Most writes cross to a leader in another region in "+far.Cell)
 			assert.Equal(t, kestrelv1.StatusResponse_HEALTHY, status.Health)
 
+			syncTime = 120 * time.Millisecond
 			for _, voter := range cell.Voters {
-				d.machine(d.number[voter]).Disk.SetSyncTime(120 * time.Millisecond)
+				d.machine(d.number[voter]).Disk.SetSyncTime(syncTime)
 			}
 			slow, _ := explain(d.region(0)[0], "slow-disks")
 			assert.Contains(t, strings.Join(slow.Findings, " "), "The leader's disk takes")
