@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/internal/config/topology"
-	"example.com/kestrel/internal/core/group"
+	quorums "example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/placement"
 )
 
@@ -78,7 +78,7 @@ func burdens(fleet *topology.Topology) map[string]burden {
 		}
 		for rank, voter := range quorum.Voters {
 			bySite[voter][groupOccasion+quorum.ID.String()] = sameGroupCost
-			if voter == group.Witness(quorum.Voters) {
+			if voter == quorums.Witness(quorum.Voters) {
 				continue
 			}
 			if calm[voter] += size * followerCost; rank == 0 {
