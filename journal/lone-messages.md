@@ -42,6 +42,9 @@ A dense cell on a beat now has two *slots*, at the beat and halfway. Frames that
 Our first version held every routine frame. It gained 5%, but took a write's p99 from 226 to 304 ms, and would have slowed writers that await each answer. With 40 ms of jitter, which also reorders packets, its p50 was 459 ms against 336.
 So a node now marks only the writes of a caller that has lately sent several at once, and touches that extend a permit with seconds to spare. A stream that wants more credit marks nothing. We did not repeat the pair with jitter.
 
+In two pairs of `region-dark` drills in turn, with 15 sites, 45,000 records and 4,500 writes a second, the write gap at p99 was 2.45 and 2.41 s before, and 2.33 and 2.46 s after.
+Other records stalled for 337 and 311 ms at p99 before, and **393 and 346** after. The second pair was not on the beat, so part of that may be chance.
+
 ### The sweeps
 
 A node kept every cell in which it had ever read, and looked at each in every sweep. One read in ten is of a far record, so that grows for hours, towards all cells. After a minute or two the sweeps were nearly 1% of the profile.
@@ -78,6 +81,18 @@ What is left in the second row is nearly all sites that really were silent for 3
 
 The fleet's four refusals had the words of a query that has waited for a second behind more than 40 others. That count included other nodes' pulls, of which a member always has many. It now has only clients' queries. We did not trace the four to members.
 
+### Dials to a dark region
+
+On 264 machines search made eight dials a second from each during a failover. Every node went through a dozen witnesses of the dark region, and every relay through a dozen candidates of each group there.
+For 15 s a relay now tries only the usual members of a region that has fallen silent as a whole. A node whose timekeeper works stays with one witness for as long, once its first tries have failed. It still asks every 2 s.
+The price is that a region which has lost a group's members, or a node's first witnesses, and is otherwise silent too, may be found up to 15 s later.
+
+| Simulated, 128 live sites: new links to the dark region in 10 s | |
+|---|---|
+| Before | 1,680 |
+| Relays wait | 1,455 |
+| And nodes stay with one witness | 666 |
+
 ## A quiet voter's memory
 
 Go lets a heap double between collections, though a quiet voter's next may be minutes away. A heap of 128 MB or more now gets room for 30 s of its own allocation, and at least an eighth. Under load, and when a failover is near, nothing changes.
@@ -105,8 +120,8 @@ The price of our way is that such a voter has fewer resident pages for a failove
 
 | Row | Floor | Measured | Target | What stands in the way |
 |---|---|---|---|---|
-| The grown fleet's calm: nodes' cores | About 75: 70 µs for each write as in a saturated cell, and 36 µs for each of a million messages of nodes and clients | 235 before these changes; four times a quarter's is 167 | 140 | No part has over a fifth. The whole fleet was copying replicas, and has not been measured at rest |
+| The grown fleet's calm: nodes' cores | About 75: 70 µs for each write as in a saturated cell, and 36 µs for each of a million messages of nodes and clients | 235 before these changes; four times a quarter's is 167 | 140 | No part has over a fifth. The whole fleet was copying replicas, and has not been measured at rest. On 264 machines the same messages were 20 to 30% dearer than on the quarter's |
 | The usual fleet's packets | [About 4,400 of 6,089](packets-of-the-calm.md#what-stands-in-the-way) | Not run again. Only touches and subscriptions changed there | 1,800 a machine | A write that may not wait has its own frame and reply |
 | A voter's memory for a record | 116 B | 253 B at rest; about 500 B during a flood | 200 B | 180 B are live, and the log and events add 28 MB. The rest is the collector's least room and the store's caches |
-| Flagged answers | 0 while no site is silent for 3 s | 0% in the quarter, before these changes. The whole fleet has not run with them | Under 0.5% | Machines that stall for 2 s, and members too busy to answer within 1 s, which was a fifth of the flags |
-| Refused queries | 0 | Not run again | 0 | A node whose writes are behind still [rations them](search-flags.md#refusals) |
+| Flagged answers | 0 while no site is silent for 3 s | 0.07% on 264 machines with the change for late reports. The whole fleet has not run with it | Under 0.5% | Machines that stall for 2 s, and members too busy to answer within 1 s, which was a fifth of the flags |
+| Refused queries | 0 | None in one run on 264 machines | 0 | A node whose writes are behind still [rations them](search-flags.md#refusals) |

@@ -59,3 +59,18 @@ func TestSlowDialsDoNotCauseMoreDials(t *testing.T) {
 		assert.Less(t, busy, quickBusy*12/10, dial)
 	}
 }
+
+func TestARegionThatGoesDarkIsNotDialledAtEveryStandIn(t *testing.T) {
+	const sites = 64
+	s := warm(3, sites, 6*sites, 100)
+	s.Run(10 * time.Second)
+	split(1, s.Sites[2*sites:])
+	s.Run(10 * time.Second)
+	toDark := 0
+	for pair, at := range s.Links {
+		if at > s.now-10*time.Second && s.Site(pair[0]).Side != s.Site(pair[1]).Side {
+			toDark++
+		}
+	}
+	require.Less(t, toDark, 6*2*sites)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
@@ -35,6 +36,22 @@ func (n *Node) hopeless(c *call, to string) bool {
 	}
 	return c.group != nil && slices.ContainsFunc(n.witness.panels, func(p *panel) bool {
 		return p.gone(now) && p.Name == c.group.Shard.Region && p.replied <= now.Add(-goneAfter)
+	})
+}
+
+// regionJustFell reports whether a far group's usual members have all lately fallen silent, and their whole region with them.
+// Its stand-ins are then likely dark too, and dials to them all would come in the midst of that region's failover.
+func (n *Node) regionJustFell(group *groups.Group) bool {
+	last := clock.Never
+	for _, name := range group.Usual() {
+		p := n.peers[name]
+		if p == nil || p.overdue > n.now {
+			return false
+		}
+		last = max(last, p.overdue)
+	}
+	return n.now.Sub(last) < standInsWait && slices.ContainsFunc(n.witness.panels, func(p *panel) bool {
+		return p.Name == group.Shard.Region && n.Reading(p.replied).Add(patience+p.trip) < last
 	})
 }
 

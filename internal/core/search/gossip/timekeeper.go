@@ -50,6 +50,14 @@ func (n *Node) timekeeper() string {
 	return ""
 }
 
+// dwells reports whether the node asks the same candidate of a silent panel again. Once its timekeeper and its own first
+// tries have all found a region dark, the timekeeper goes through the others. Every node would else dial a dozen sites there.
+func (n *Node) dwells(p *panel) bool {
+	w, now := &n.witness, n.time.local
+	shares := p.unshared && w.keeper != "" && !n.peer(w.keeper).keptNoTime
+	return shares && p.silentSince <= now.Add(-probeInterval) && now.Sub(p.turnedAt) < standInsWait
+}
+
 // roundTime is how long a timekeeper waits for the other regions.
 func (n *Node) roundTime() time.Duration {
 	return n.witness.farthest + patience + n.forbearance()

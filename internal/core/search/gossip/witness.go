@@ -57,8 +57,9 @@ func (w *witness) leap(now clock.Time) {
 
 type panel struct {
 	groups.Panel
-	// turn is the place of the candidate to ask, and answered the last question that any has answered.
+	// turn is the place of the candidate to ask, since turnedAt, and answered the last question that any has answered.
 	turn     int
+	turnedAt clock.Time
 	answered uint64
 	// silentSince is when the oldest unanswered question was asked, and again when to ask another candidate. Both may be Forever.
 	silentSince, again clock.Time
@@ -265,7 +266,9 @@ func (n *Node) tickWitness() {
 		if now < p.again {
 			continue
 		}
-		p.turn = (p.turn + 1) % len(p.Candidates)
+		if !n.dwells(p) {
+			p.turn, p.turnedAt = (p.turn+1)%len(p.Candidates), now
+		}
 		// Each candidate may cost a dial, so they follow quickly only while that can save a query.
 		if p.again = n.askPanel(p); len(w.waiting)+len(w.owed) == 0 || p.again.Sub(max(p.silentSince, w.gaveUp)) >= witnessWait {
 			p.again = now.Add(probeInterval)
