@@ -90,7 +90,9 @@ We tried to keep the log for an absent voter, up to three quarters of the state'
 - An heir that is alone at its site has no other session whose pages could excuse its wait.
 - Inherited records are written from 28 sites where their owners had five, so a cell's routine frames stay several times as many.
 - With a witness, which had just become the default, that slow cell took 15.1 s on virtual time, where five voters took 10.6. Its heartbeats were the largest extra item.
-- That run took 15.4 s without standing aside, and 14.4 s without shedding subscribers either. So they gain nothing where all voters are slow. They stay for the case of one slow voter, which was not run.
+- The manual's `slow-heir` took 3.2 s with six full voters before these changes, and 4.1 and 3.8 s with them and a witness. With five voters it took 3.7 s before and 3.5 s after, so the layout is the likely cause.
+  Its `region-dark` took 5.7, 3.0 and 3.1 s, on a machine that was busy with other work. The first was not traced.
+- The witness's run on virtual time took 15.4 s without standing aside, and 14.4 s without shedding subscribers either. So they gain nothing where all voters are slow. They stay for the case of one slow voter, which was not run.
 - Heavy was not run, and the burst's other special cases were not switched off in turn.
 
 ## Wrong guesses
