@@ -3,7 +3,7 @@
 ## The problem
 
 CI was refused for one case that had always passed. It gives two cases four cores, so we ran nine to twelve on four, often beside builds. The cores were then 85 to 99% busy.
-That covered each case of `failover` that must pass, and 44 of CI's others. A failure was traced before anything was run again.
+That covered each case of `failover` that must pass, and 66 of CI's others. A failure was traced before anything was run again.
 
 ## What it found
 
@@ -26,7 +26,8 @@ The crowd varied from run to run, so these counts prove little by themselves. Ea
 |---|---|---|
 | `failover/starved-fleet-keeps-cut-owner` | Over 40 s in one run of two | It fits [the wait of a swamped cell](bugs/swamped-cell-keeps-dead-owner.md) |
 | `failover/starved-leader-stops-cell` | 2.4 s, and once 15.0 | The leader did not give way. By reading, it does not to voters on full machines |
-| `failover/narrow-leader-stops-cell` | Failed 2 of 4, by a write of 2.5 s where 2 are allowed | The leader gave way three to five times before anyone took over. Not traced |
+| `failover/narrow-leader-stops-cell` | Failed 2 of 4, by a write of 2.5 s where 2 are allowed | The leader gave way three to five times before anyone took over. [That has since been fixed](bugs/leader-calls-off-its-succession.md) |
+| `moves/known-owner-dies-in-long-move` | 15.3 s once, and 10.2 s twice with two cases on the cores | The expiry came 0.1 s after what seems to be the home's arrival, so its 64 MB were slow to move |
 | `platform/python-identity-starves-renewals` | Failed its one run | It needs processor time for 16 threads |
 
 Five more cases failed or had no verdict while `wide/checked-history-wide` and builds shared their cores, and datagrams took 7 s. Those runs are not counted above.
