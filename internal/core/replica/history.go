@@ -30,7 +30,7 @@ func (r *Replica) Pedigree(thorough bool) *wire.Pedigree {
 	}
 	entries := r.Disk.ReadLog(saved.Index, saved.Term)
 	entries = entries[:min(len(entries), 1):min(len(entries), 1)]
-	if r.LastIndex() > saved.Index {
+	if !r.Witness() && r.LastIndex() > saved.Index {
 		later, err := r.log.Entries(saved.Index+1, r.LastIndex()+1, math.MaxUint64)
 		must(err)
 		entries = append(entries, later...)
@@ -75,7 +75,7 @@ func (r *Replica) History() *wire.History {
 
 // sumOf hashes an entry after the checkpoint, and is zero for any other.
 func (r *Replica) sumOf(index uint64) uint64 {
-	if index <= r.table.saved.Index || index > r.LastIndex() {
+	if r.Witness() || index <= r.table.saved.Index || index > r.LastIndex() {
 		return 0
 	}
 	entries, err := r.log.Entries(index, index+1, math.MaxUint64)

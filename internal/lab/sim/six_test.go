@@ -253,3 +253,15 @@ func TestAStarvedLeaderPassesOverNoVoterThatItNeeds(t *testing.T) {
 		}
 	})
 }
+
+func TestAWitnessTellsItsHistoryThoughItKeepsNoLog(t *testing.T) {
+	withSix(t, 1, func(s scene, heir *controller) {
+		heal := s.loseHomeOf(heir)
+		s.writesOnceWithin(time.Second, heir)
+		heal()
+		s.runFor(10 * time.Second)
+		witness := s.byName["C2"].members[0].core
+		require.NotPanics(t, func() { witness.History() })
+		require.NotPanics(t, func() { witness.Pedigree(false) })
+	})
+}
