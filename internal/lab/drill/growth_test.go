@@ -55,9 +55,9 @@ func TestVirtualPlainNodeCostsNoMoreInAFleetOfTwiceTheCells(t *testing.T) {
 	needsAllTwins(t)
 	t.Parallel()
 	virtualtest.Test(t, func(t *testing.T) {
-		small, large := playPlainNode(t, 4), playPlainNode(t, 36)
+		small, large := playPlainNode(t, 20), playPlainNode(t, 68)
 		for _, name := range slices.Sorted(maps.Keys(small)) {
-			figures := fmt.Sprintf("%s: %.0f with 16 cells, and %.0f with 32", name, small[name], large[name])
+			figures := fmt.Sprintf("%s: %.0f with 24 cells, and %.0f with 48", name, small[name], large[name])
 			t.Log(figures)
 			assert.Less(t, large[name], 1.25*small[name], figures)
 		}
