@@ -109,7 +109,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [The slowest survivor sets the pace](the-slowest-survivor.md): why the grown fleet failed over slowly.
 - [The slice, after the cure](slices-after-the-cure.md): where the time goes on 67 machines.
 - [The new layout on real machines](new-layout-on-real-machines.md): the grown fleet takes 22 s, and what stands in the way.
-- [A quarter of the grown fleet](a-quarter-of-the-fleet.md): what grows with the fleet, and the bottleneck followed on real machines.
+- [A quarter and a half of the grown fleet](a-quarter-of-the-fleet.md): what grows with the fleet, and the bottleneck followed on real machines.
 - [Keeping pages for a burst](pages-for-a-burst.md): memory for fewer page faults on full machines.
 
 ## Voters and homes

@@ -42,7 +42,7 @@ All passed in each of 12 rounds. A round takes about 75 s of processor time. The
 | `standby-excuses-cut-owner` | 10.6 to 11.5 | `only-withdrawals-expire` | |
 | `cut-owners-excuse-each-other` | 8.0 to 10.3 | `only-withdrawals-expire` | |
 | `long-delay-keeps-leases` | 11.0 to 12.2 | `only-withdrawals-expire` | |
-| `blips-delay-failover` | 9.9 to 11.6 | `only-withdrawals-expire` | |
+| `blips-delay-failover` | 9.9 to 11.6 | None | A second check saw it pass with `only-withdrawals-expire`, four times of four |
 | `grant-never-reaches-heirs-site` | 3.3 to 4.1 | `narrowness-unseen+only-withdrawals-expire` | Either alone passes |
 | `small-packets-keep-leases` | 10.9 to 12.3 | `narrowness-unseen+only-withdrawals-expire` | Either alone passes |
 | `deaf-region-beside-blips` | 6.4 to 8.0 | `deafness-unseen+only-withdrawals-expire` | A node that hears nothing keeps its sessions alive |
