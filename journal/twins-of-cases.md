@@ -2,7 +2,7 @@
 
 CI runs all 128 cases of `failover` in real time, two to every four cores. Many of them judge a timer against the 15 s, with a second or two to spare.
 24 now have a twin on [virtual time](virtual-time.md), and each twin has failed on a planted bug.
-**Their cases all stay in CI,** until someone who did not write the twins has checked them.
+[An independent check](review-of-the-witness-and-twins.md#the-twins-of-cases) found that seven may stand in for their cases. There `blips-delay-failover` passed on its bug, in four runs of four.
 
 ## The options
 

@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/internal/core/replica/detector"
 )
 
-// A failover goes at the pace of the quickest voters that can carry it. See journal/witness.md.
+// A failover goes at the pace of the quickest voters that can carry it. See journal/six-voters.md.
 //
 // Before the election, a tired voter leaves the lead and the heirs' values to a fresher one of its region. In the burst,
 // a leader with a voter to spare passes over its slowest follower: heirs send it no copies, it gets no log, and its

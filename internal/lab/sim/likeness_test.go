@@ -90,7 +90,6 @@ func TestOddFollowersAreReplaced(t *testing.T) {
 	})
 }
 
-// It has counted fences that the others have not, and may have handed them out.
 func TestThreeFullVotersOutweighTwoBesideAWitness(t *testing.T) {
 	fleet := plainShape()
 	fleet.voters = 6
@@ -102,6 +101,7 @@ func TestThreeFullVotersOutweighTwoBesideAWitness(t *testing.T) {
 	})
 }
 
+// It has counted fences that the others have not, and may have handed them out.
 func TestAnOddLeaderRaisesTheFencesAndHandsOver(t *testing.T) {
 	comparing(t, threeVoters(), func(s scene) {
 		var handedOut uint64
