@@ -33,7 +33,7 @@ Each row is one run, and each build had machines of its own. A profiler ran on a
 | | | `--wanted 0.01`: those took 2.57 / 5.64 | 3.48 / 6.73 / 8.42 | 0 | 972 | 51%; 150 ms | Not after 48 s | 8.8 | Passed |
 | Half | `e128f910` | | 3.83 / **9.65** / 10.5 | 0 | 118,887 | 57%; 161 ms | Not after 93 s | 22.8 | Passed |
 
-No write was lost or failed, and no fence repeated. Only the last run waited for rest as long as the default does. Two more tries gave no figures: one had a wrong flag, and
+No write was lost, none of a healthy controller failed, and no fence repeated. The last run's slowest write took 16.7 s, so we take it to be a dark site's that waited for the return. Only the last run waited for rest as long as the default does. Two more tries gave no figures: one had a wrong flag, and
 3,000 sites on 16 large machines overloaded their tunnels, and failed the drill from its set-up on.
 
 ## Where the time went
