@@ -1,7 +1,7 @@
 # A third audit of 0.8.0
 
 This check is model-run, by a tester that wrote none of the product. It covers what came after [the second](second-audit-of-0.8.0.md): the witness, aliases, numbers, realms and explanations, and the features from Python and Java under faults.
-It ran real processes on five cores of a busy machine, mostly two or three fleets at a time. The build was `777480b3`, unless a row says otherwise. It saw no lost write, repeated fence, second believer, stale read or crash.
+It ran real processes on five cores of a busy machine, mostly two to four fleets at a time. The build was `777480b3`, unless a row says otherwise. It saw no lost write, repeated fence, second believer, stale read or crash.
 
 ## What it found
 
@@ -25,19 +25,20 @@ One site and its controller stay away. The times run from the nodes' start until
 | Scene | Records | Fleets on the cores | Seconds |
 |---|---|---|---|
 | `power` | 2,400 | Two or three | 13.0, 12.4 |
-| `power` | 12,000 of 1 kB | Two or three | 12.8, 13.9, 12.7, 12.7 |
+| `power` | 12,000 of 1 kB | Three or four | 12.8, 13.9, 12.7, 12.7 |
 | `darkpower` | 2,400 | Two or three | 12.9, 12.5 |
-| `darkpower` | 12,000 of 1 kB | Two or three | **15.1, 16.3, 16.2**, 12.6, 15.0 |
-| The round of 16.2 again, to see what the crowd had added | The same | One | 11.8 |
+| `darkpower` | 12,000 of 1 kB | Three or four | **15.1, 16.3, 16.2**, 12.6, 15.0 |
+| The round of 16.2 again, to see what the crowd had added | The same | Two | 11.8 |
+| Its whole run again: `darkpower`, and `power` | The same | One | 11.7, 12.2, 12.4, and 12.2, 11.9 |
 
-In that round the dead owner's permit ran out 11.5 s after the start, and the rest was the burst. The checker allows 0.6 s for its own reports, so it did not flag the 15.1.
+One of those fleets, with a script that spun on a core, had been left running by mistake through the second half of this audit. In the round of 16.2 the dead owner's permit ran out 11.5 s after the start, and the rest was the burst. The checker allows 0.6 s for its own reports, so it did not flag the 15.1.
 In another, the region that was cut off had the witnesses of five groups. They were benched, so those groups stopped while a site stayed away, as [the promises](../docs/promises.md#where-the-15-s-is-missed) say.
 
 ## The promises
 
 | Promise | Checked by | Result |
 |---|---|---|
-| With a witness, fences rise, writes are saved, reads are linearizable and one believes | `sixth`, the audit | Held, in 52 aimed rounds with about a million saved writes |
+| With a witness, fences rise, writes are saved, reads are linearizable and one believes | `sixth`, the audit | Held, in 57 aimed rounds with about a million saved writes |
 | Writes that reached only three full voters and the witness survive two empty or old disks | `sixth`, scene `thin` | Held, in four rounds. Nothing was written while the rest were frozen |
 | A grant in 15 s: with a reboot or pause near a region's loss, any two sites dead, a moving split, a benched witness, a broken link, a drain or a repair | `sixth` | Held, within 13.4 s |
 | The same after a power cut, with five of six | `sixth` | Broken as above |
@@ -76,7 +77,7 @@ In another, the region that was cut off had the witnesses of five groups. They w
 | `SEED=10101 ROUNDS=18 sixth` (`40b700d6`) | Held |
 | `SEED=10102 ROUNDS=14 SIZES=3,3,3 sixth`, with drains and repairs | One flag by the checker's fault (1) |
 | `SEED=10103 ROUNDS=14 OLD=OLD SPREAD=2-2-2 sixth` | **Failed:** the log file, and 16.3 s |
-| `SEED=10104 ROUNDS=5 SCENES=darkpower,power sixth`, and its first round alone | **Failed:** 16.2 s. Alone it held |
+| `SEED=10104 ROUNDS=5 SCENES=darkpower,power sixth`, then its first round, and then all of it alone | **Failed:** 16.2 s. The other two held |
 | `SEED=10201 names` (`40b700d6`) | Flags by the checker's fault (2) |
 | `SEED=10202 REALM=1 names` | Held, and broke off after the restore (3) |
 | `SEED=10203 REALM=1 names`, and `SEED=10204 names` | Held. Four errors that were planted in the judge were each flagged |
