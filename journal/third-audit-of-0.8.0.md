@@ -5,7 +5,7 @@ It ran real processes on five cores of a busy machine, mostly two to four fleets
 
 ## What it found
 
-All of these are open.
+The realm's key, the reservation's key and the rule of heirs have since been mended. The rest are open.
 
 | Finding | Shown by |
 |---|---|
@@ -70,7 +70,7 @@ In another, the region that was cut off had the witnesses of five groups. They w
 
 ## The runs
 
-`failed-acquires`, `pools-in-storm` and `guards` are in `experiments/audit080`. The other checkers are built on its `witnessed.py` or on `cases/lib`, and are not in this repository.
+`sixth`, `failed-acquires`, `pools-in-storm` and `guards` are in `experiments/audit080`. The other checkers are built on its `witnessed.py` or on `cases/lib`, and are not in this repository.
 
 | Command | Result |
 |---|---|

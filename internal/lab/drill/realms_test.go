@@ -268,6 +268,12 @@ func TestVirtualRealmSplitsAndMovesWithin(t *testing.T) {
 		}
 		_, err := n.leases[1].Put(n.ctx, []byte(residence.Mark), client.Aliasing(client.Aliases{Add: []string{"eu.07/alias"}}))
 		require.NoError(n.t, err)
+		outsider, err := n.clients[1].Open(n.ctx, client.Controller{Name: "outsider"})
+		n.must(err)
+		abroad, err := outsider.Acquire(n.ctx, "r1-s0/abroad")
+		n.must(err)
+		_, err = abroad.Put(n.ctx, nil, client.Aliasing(client.Aliases{Add: []string{"eu.07/taken-abroad"}}))
+		require.ErrorContains(n.t, err, "belongs to realm eu")
 
 		n.follow(func(ctx context.Context, admin kestrelv1.AdminClient) (*kestrelv1.Progress, error) {
 			return admin.GrowRegion(ctx, &kestrelv1.GrowRegionRequest{Region: "r0", Cells: 2, OfRealm: true})

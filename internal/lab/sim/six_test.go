@@ -265,3 +265,16 @@ func TestAWitnessTellsItsHistoryThoughItKeepsNoLog(t *testing.T) {
 		require.NotPanics(t, func() { witness.Pedigree(false) })
 	})
 }
+
+// This passes while the fault shows: see docs/known-issues.md.
+func TestAWitnessWhoseDiskHangsIsStillNotBenched(t *testing.T) {
+	withSix(t, 1, func(s scene, heir *controller) {
+		s.runFor(10 * time.Second)
+		s.stall(s.byName["C2"], 10*time.Minute)
+		stop := s.writeOn()
+		s.runFor(time.Minute)
+		stop()
+		s.network.split(s.region(0), s.sites)
+		require.False(t, s.runUntil(15*time.Second, func() bool { return heir.holding(key) != nil }), "the known issue is gone")
+	})
+}

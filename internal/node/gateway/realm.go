@@ -30,18 +30,17 @@ func (s *session) reviewRealm() {
 	}
 }
 
-// checkAliasRealm refuses an alias outside its record's realm, since its pointer would have the record's key.
+// checkAliasRealm refuses an alias across a realm's border, since the record and the pointer each have the other's key.
 func (g *Server) checkAliasRealm(key, alias string) error {
 	if !slices.ContainsFunc(g.config.Topology().Regions, func(region topology.Region) bool { return region.Realm != "" }) {
 		return nil
 	}
 	realm, known := g.reads.RealmOf(limits.HomeOf(key))
-	if known && realm == "" {
-		return nil
-	}
 	switch its, alsoKnown := g.reads.RealmOf(limits.HomeOf(alias)); {
 	case !known || !alsoKnown:
 		return failure.New(kestrelv1.Failure_REFUSED, "this node knows no home of %q or of its alias %q: if that is new, ask again", key, alias)
+	case its != realm && realm == "":
+		return failure.Invalid("the alias %q belongs to realm %s, so its record %q must lie in a home of that realm", alias, its, key)
 	case its != realm:
 		return failure.Invalid("%q belongs to realm %s, so its alias %q must lie in a home of that realm", key, realm, alias)
 	}

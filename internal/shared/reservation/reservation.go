@@ -72,7 +72,7 @@ func (a Amounts) Suffix() string {
 	return string(suffix)
 }
 
-// Parse returns a key's [HostPrefix] and amounts. Those are nil if it is no reservation's.
+// Parse returns a key's [HostPrefix] and amounts. Those are nil if it is no reservation's. A name that comes twice is added up.
 func Parse(key string) (prefix string, amounts Amounts) {
 	// A name may have slashes, but a home or an escaped host has none.
 	parts := strings.SplitN(key, "/", 4)
@@ -91,7 +91,7 @@ func Parse(key string) (prefix string, amounts Amounts) {
 		if err != nil || amount > MaxAmount {
 			return prefix, nil
 		}
-		amounts[name] = int64(amount)
+		amounts[name] = min(amounts[name]+int64(amount), MaxAmount)
 	}
 	return prefix, amounts
 }

@@ -18,3 +18,8 @@ func TestEveryKeyParsesBackToItsHostAndAmounts(t *testing.T) {
 		require.Equal(t, host == other, prefix == HostPrefix("nyc", other))
 	})
 }
+
+func TestANameThatAKeyRepeatsIsAddedUp(t *testing.T) {
+	_, amounts := Parse("nyc/reserved/web-7/5f3a,cores=3,cores=1")
+	require.Equal(t, Amounts{"cores": 4}, amounts)
+}
