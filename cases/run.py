@@ -30,10 +30,8 @@ TRIES_TO_SHOW = 5
 # CI runs all of this area, and so many of the other cases of the last release.
 MAIN_AREA, SHARE = "failover", 40
 LAST_RELEASE = "1cd84bd9"
-# These fill their cores on purpose, so they share no lane. They run only if named, or if CI must run them.
+# These fill their cores on purpose, so they run alone, and only if they are named or CI must run them.
 ALONE = ("overload", "density")
-# A case of density counts as so many others, which leaves most cores idle. One of overload gets them all.
-DENSITY_WEIGHT = 5
 ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
 
 
@@ -251,17 +249,14 @@ def main() -> int:
     expected_to_fail = [] if args.control else known
     excused = [] if args.tries else listed("rare-issues.txt")
     must_show = {case: args.tries or TRIES_TO_SHOW for case in expected_to_fail if case not in excused}
-    together = [case for case in cases if area_of(case) not in ALONE]
-    dense = [case for case in cases if area_of(case) == "density"]
-    alone = [case for case in cases if case not in together + dense]
-    room = min(args.at_once or sys.maxsize, len(os.sched_getaffinity(0)) // 2)
+    alone = [case for case in cases if area_of(case) in ALONE]
+    together = [case for case in cases if case not in alone]
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)
         os.environ["CASE_PROGRAMS"] = folder
         subprocess.run(["go", "build", "-o", f"{folder}/kestrel", "./cmd/kestrel"], check=True)
         arguments = [f"{folder}/kestrel"] + ["control"] * args.control
         results = run_to_a_verdict(together, arguments, must_show, args.at_once)
-        results |= run_to_a_verdict(dense, arguments, must_show, max(room // DENSITY_WEIGHT, 1))
         results |= run_to_a_verdict(alone, arguments, must_show, at_once=1)
     return 0 if report(results, expected_to_fail, must_show) else 1
 
