@@ -30,8 +30,8 @@ A later run took 56 minutes: the cases 1,116 s, the drills 836 s and the audits 
 | Change | What it gains |
 |---|---|
 | Twenty drills [leave for their twins](checking-the-twins.md) | They were 20 of the 65 drills, and nine of them took seven cores each. In turn on four cores they take 679 s, and all passed. On 32 that was about 130 s |
-| The cases of `density` run three at a time on 32 cores, each on four of its own | The seven took 470 s in turn, with 28 cores idle. Three lanes need about 170 s. All passed on four cores while other work used the rest of the machine |
-| The other tests of whole fleets join the drills' queue | They began only after the last drill had ended, and one of them takes over two minutes. **It was taken back:** [one of them](bugs/small-nodes-of-five-fall-behind.md) then gave no verdict |
+| The cases of `density` run three at a time on 32 cores, each on four of its own | The seven took 470 s in turn, with 28 cores idle. Three lanes need about 170 s. All passed on four cores while other work used the rest of the machine. **It was taken back:** [one of them](bugs/small-nodes-of-five-fall-behind.md) then gave no verdict |
+| The other tests of whole fleets join the drills' queue | They began only after the last drill had ended, and one of them takes over two minutes |
 | The tests on virtual time all start together | Seven of them ran in turn, one for a minute on one core |
 | The step `tests` leaves out the drills' package | Two drills, a rehearsal and nine runs on virtual time were repeats, and crowded tests that run in real time |
 | All of CI builds with `-trimpath` | The cases build old releases so, and compiled every library again on a lane that another case was using |
