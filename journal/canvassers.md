@@ -35,7 +35,7 @@ With the limit of eight cells taken out, five cases on moved hosts and hidden ho
 
 ## The followers' descriptors
 
-With 600 cells, followers held up to 2,880 descriptors in the brief's fleet and 3,458 in the grown one. With 152 cells it was 1,133 and 1,349.
+With 600 cells, followers held up to 2,880 descriptors in the fleet of 2 million records and 3,458 in the grown one. With 152 cells it was 1,133 and 1,349.
 This is read from the code and from those runs. **It was not reproduced,** since no node of a small fleet has that many peers.
 
 - A stale query goes to the cell's nearest replica. For most far regions that is the same follower.

@@ -11,11 +11,11 @@ The fleet did split such cells by itself, but only after a minute of measuring, 
 |---|---|
 | Found large, and split as records come | Rejected. A fleet is slow to fail over while it fills, and three quarters of its homes must then move |
 | Found by a count of records that the operator expects | Rejected. It is one more setting, and a wrong guess is the first option |
-| Found small, and merge cold cells | Not built. A cell that is emptied keeps its replicas and heartbeats, so merging would first need a way to end cells. The brief's fleet has 3,300 records in a cell of five, which is about the size that we want |
+| Found small, and merge cold cells | Not built. A cell that is emptied keeps its replicas and heartbeats, so merging would first need a way to end cells. The fleet of 2 million records has 3,300 records in a cell of five, which is about the size that we want |
 | **Five sites, always** | Chosen |
 
 [An earlier try](cell-size.md#five-everywhere-lost) collapsed on what each node did for each cell. [Canvassers](canvassers.md) and [sponsors that tell two voters](telling-two-voters.md) have since removed most of that.
-On 0.7.0, five made the calm of the brief's fleet a quarter dearer. That was not measured again.
+On 0.7.0, five made the calm of the fleet of 2 million records a quarter dearer. That was not measured again.
 
 [Splitting](where-splitting-ends.md) still goes further where rounds stay full or cells are oversized. It used to end at two sites, and never moved a home of over 40 MiB.
 So five sites of 54 MB each stayed in one cell for good. Such a home now gets a cell of its own.

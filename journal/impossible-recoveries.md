@@ -95,7 +95,7 @@ This one is model-made too, by a model that wrote neither the arguments nor the 
 | Argument | What was tried against it | Verdict |
 |---|---|---|
 | A wrong vouch loses writes | Asking the sponsors and the owner's node, which are no voters and have seen log indexes. They can all be at the sites that are away | Holds. Asking them would narrow it, and was not built |
-| A wrong vouch revives leases | Its premise, that a true vouch must keep them. The brief does not ask that | **A choice,** which [we tried the other way, and undid](bugs/wrong-vouch-revives-lease.md) |
+| A wrong vouch revives leases | Its premise, that a true vouch must keep them. The requirements do not ask that | **A choice,** which [we tried the other way, and undid](bugs/wrong-vouch-revives-lease.md) |
 | A voter restored with its memory | A counter that C must raise at D or E for each write. Then A, B and C cannot commit alone | Holds |
 | A whole old membership, and a retired cell that starts cut off | Having the client's node bring its maps. It can be one of those on images | Holds |
 | A second founding | [Images from within the founding](bugs/reinstalled-founder-stops-founding.md#images-from-within-the-founding) | Holds, and reaches further than the manual said |

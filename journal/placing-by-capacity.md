@@ -86,7 +86,15 @@ Every cell still has voters in a region at the least round trip, so no calm writ
 It uses the same machines. A cell waits for its next leader and for the slowest voter of its quickest majority. A region's heirs share its machines' pace.
 The costs are the slice's: 1.7 core-seconds for a voter of 34,000 records and 44 MB, and 185 µs a record for heirs. A workstation's cores do the same in a quarter to a half of that, so the costs are scaled by what an event costs in the calm.
 
-Scaling by cores for each write made a lightly loaded fleet look slow, since most of its cost is standing: the forecast was 4.3 s for a gap of 2.2. Counting each site as 100 events a second, and each cell as 200, was fitted to the same few drills that [the manual](../docs/sizing.md#the-forecast) lists, so those flatter it. It still gives 3.6 s for that gap.
+Scaling by cores for each write made a lightly loaded fleet look slow, since most of its cost is standing: the forecast was 4.3 s for a gap of 2.2. Counting each site as 100 events a second, and each cell as 200, was fitted to these few drills, so they flatter it. It still gives 3.6 s for that gap.
+Each is one run of `kestrel drill region-dark --rest-limit 60s --fault-for 8s`, on four cores of one machine:
+
+| Flags | Forecast, s | Write gap at p99, s |
+|---|---|---|
+| `--regions 3 --sites 5 --records 100000 --writes 3000` | 2.8 | 2.9 |
+| `--regions 3 --sites 5 --records 100000 --writes 1000 --value-bytes 200` | 2.4 | 2.4 |
+| `--regions 3 --sites 5 --records 30000 --writes 2000 --site-cpu 0.15` | 8.3 | 3.7 |
+| `--regions 4 --sites 10 --records 300000 --writes 8000` | 5.0 | 4.8 |
 
 ## Left
 

@@ -87,7 +87,7 @@ That is **about 19 minutes on a quiet host** (C). The remainder tests the kernel
 
 ### Weak checks (R)
 
-- `run.py:55` draws 40 of 743 cases by the commit's hash. A resubmission drops a failed one 95% of the time. Always rerun the last failures.
+- `run.py:55` draws 40 of 743 cases by the commit's hash. The next commit drops a failed one 95% of the time. Always rerun the last failures.
 - `run.py:98,165` retries a case that hangs or raises, even after its fault. Retry only before the fault.
 - The 34 known issues pass whether they exit 0 or 1. CI never runs `--control`.
 - `TestDrills` skips silently without cgroups or test disks. With `-drills.all` that should fail.

@@ -16,7 +16,7 @@ from minute to minute, so most single runs show only large effects. **Nothing he
 
 | Run | Machine-seconds with under 5% idle | Of those, counted as full |
 |---|---|---|
-| The brief's fleet | 33 | 0 |
+| The fleet of 2 million records | 33 | 0 |
 | Grown, 16-byte values | 341 | 0 |
 | Grown | 3,083 | **4** |
 | Grown, cells of five | 5,183 | **0** |
@@ -136,7 +136,7 @@ A variant also counted any node with late timers as full (`blind,quick,pre`). It
 Without the gauge, lateness alone recovered five runs of five in that drill, and failed the case twice, once in its set-up. So a quota that the gauge cannot see is still open.
 
 **The price.** A site that dies on a full machine fails over in 5.45 s, against 2.4 to 2.5 s on one that is not (`site-dies`, with the variant; `node-dies` passed). Patience never passes 6 s, and a whole region that falls silent gets none (*read*: `permit/regions.go`).
-The brief's fleet would count as full for 2.7% of its machine-seconds. The tests of `strain`, `threads`, `permit` and `host` pass. The simulator and the other cases were not run.
+The fleet of 2 million records would count as full for 2.7% of its machine-seconds. The tests of `strain`, `threads`, `permit` and `host` pass. The simulator and the other cases were not run.
 
 **What it leaves.** A burst costs its heirs' machine some 50 to 140 µs a record (*on paper*, from the runs that recovered). With a quarter of a core to spare, 40,000 records need 8 to 22 s, and last grants did come after 15 s in most runs at 70%.
 Pacing cannot shorten that. It needs smaller cells, more heirs' machines, or cheaper sessions. Next we would stop blaming an heir for grants that its cell has yet to send.
