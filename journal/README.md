@@ -194,6 +194,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Explaining a write](explaining-writes.md): `locate --explain`, and each cell's load.
 - [Rolling upgrades](rolling-upgrades.md): one format that an operator turns on.
 - [Old formats](old-formats.md): why a cell must still apply the entries of three releases.
+- [What still serves releases before 0.7.0](what-serves-old-releases.md): what could go, and what must stay.
 - [Evacuating a region](evacuation.md): moving each record once.
 - [An image, manifests and a dashboard](containers.md): where Kubernetes' habits are wrong for a node.
 - [Telling operators what happened](failover-history.md): the cells' record of failovers.

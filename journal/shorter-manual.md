@@ -203,3 +203,15 @@ Retiring a site or region flags every answer for 8 s. Its lists stay, and one ot
 
 A host stays in a group for 3 s after it leaves, so crossing an edge hides nothing. Nodes derive these roles from the topology, and try the next candidate when one is silent or itself reaches little.
 So each side of a split searches what it can reach.
+
+## Known issues by symptom
+
+During 0.8.0 the list of known issues grew past 100 rows, one for each test, and its order was that of their discovery. A user who saw an eviction had to read all of it.
+
+| Option | Verdict |
+|---|---|
+| Keep only the worst | No: an open bug must stay findable |
+| One page, with rows joined and all their tests in one cell | No: a fix could no longer tell which words to take out |
+| **The manual by symptom, and [an index](../cases/known-issues.md) with the same headings** | Chosen. The price is that a fix edits two pages |
+
+The manual's page went only from 3,700 words to 3,300, since no condition or figure was dropped.
