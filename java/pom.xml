@@ -4,7 +4,7 @@
 
   <groupId>com.example.kestrel</groupId>
   <artifactId>kestrel-client</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <description>Controllers and clients for Kestrel, through its sidecar</description>
 
   <properties>

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>com.example.kestrel</groupId>
       <artifactId>kestrel-client</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0</version>
     </dependency>
   </dependencies>
 

@@ -28,7 +28,7 @@ import (
 
 // Each release wrote the data folder of a one-site cluster that crashed, and a backup from a little
 // earlier. Those files stay as they are.
-var releases = []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"}
+var releases = []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"}
 
 const fixtureBytes = 100
 
@@ -154,6 +154,8 @@ func testFolderOpens(t *testing.T, release string) {
 		format = replica.CurrentFormat
 	case "0.7.0":
 		format = replica.Format070
+	case "0.8.0":
+		format = replica.Format080
 	}
 	require.FileExists(t, filepath.Join(site.DataDir, fmt.Sprint("replicas-v1.log-format-", format)),
 		"an older release would open the folder, and misread its new entries")
