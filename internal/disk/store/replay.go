@@ -80,9 +80,10 @@ func (s *Store) openLog() (err error) {
 	}
 	s.seal = newSeal(found.seal)
 	identity := found.identity
-	view := s.View(identity.GetGeneration())
-	defer view.Close()
-	checkpoint := view.Checkpoint()
+	checkpoint, err := s.checkpoint(identity.GetGeneration())
+	if err != nil {
+		return err
+	}
 	if checkpoint == nil && identity.GetGeneration() > 0 {
 		return fmt.Errorf("%w: the log's checkpoint is missing", ErrCorrupt)
 	}

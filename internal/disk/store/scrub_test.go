@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -23,11 +24,14 @@ func TestAScrubFindsDamageThatNobodyHasRead(t *testing.T) {
 	d.scrub(d.tableFiles())
 
 	var damaged int
-	for _, path := range d.tableFiles() {
+	tables := d.tableFiles()
+	d.close()
+	for _, path := range tables {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if len(data) > bulkBytes {
-			require.NoError(t, flip(path, data, len(data)/2))
+			// Pebble looks for the flipped bit from the block's start, with a checksum of the whole block for each guess.
+			require.NoError(t, flip(path, data, bytes.Index(data, value)))
 			damaged++
 		}
 	}

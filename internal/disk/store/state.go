@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -53,11 +54,6 @@ func baseLevelBytes(checkpoints int) int64 {
 
 func (s *Store) stateOptions() *pebble.Options {
 	config, node := s.Config, s.Shared
-	failed := func(err error) {
-		if !s.abandoned.Load() {
-			config.Failed(classify(err))
-		}
-	}
 	// Earlier table formats have no checksum in their footers.
 	options := &pebble.Options{
 		FS: tableFS{node.files, s}, Cache: node.cache, FileCache: node.tables, MemTableSize: memTableBytes,
@@ -65,12 +61,13 @@ func (s *Store) stateOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !IsFull(err) {
-					failed(err)
+					s.report(err)
+					return
 				}
 				config.Logger.Warn("no room for a compaction", "error", err)
 				node.Rest(restWhenFull)
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { failed(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.report(info.Details) },
 		},
 	}
 	options.Experimental.CompactionScheduler, options.Experimental.SpanPolicyFunc = newScheduler(node), endOfGeneration
@@ -120,13 +117,14 @@ func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
 }
 
 // dropGenerations deletes their tables. A deletion of their keys would need a compaction to free them, and so space for a third copy.
-func (s *Store) dropGenerations(from, before uint64) {
+func (s *Store) dropGenerations(from, before uint64) error {
 	start, end := generationKey(from), generationKey(before)
 	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(start, end))
-	if s.check(err); from < before && slices.ContainsFunc(levels, func(tables []pebble.SSTableInfo) bool { return len(tables) > 0 }) {
-		s.check(s.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end}))
-		s.measureTables()
+	if err != nil || from >= before || !slices.ContainsFunc(levels, func(tables []pebble.SSTableInfo) bool { return len(tables) > 0 }) {
+		return err
 	}
+	defer s.measureTables()
+	return s.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end})
 }
 
 // endOfGeneration keeps compactions from writing two generations into one table, which neither's end would free.
@@ -162,34 +160,53 @@ type view struct {
 	generation uint64
 }
 
-func (v view) scan(from, to []byte, visit func(key, value []byte) bool) {
-	iterator, err := v.pinned.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
-	v.store.check(err)
+func scan(pinned *pebble.Iterator, from, to []byte, visit func(key, value []byte) bool) error {
+	iterator, err := pinned.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
+	if err != nil {
+		return err
+	}
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if v.store.check(err); !visit(iterator.Key(), value) {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
 			break
 		}
 	}
-	v.store.check(iterator.Close())
+	return cmp.Or(err, iterator.Close())
 }
 
-func (v view) Checkpoint() (checkpoint *wire.Checkpoint) {
-	v.scan(append(generationKey(v.generation), checkpointTag), append(generationKey(v.generation), checkpointTag+1), func(_, encoded []byte) bool {
+func checkpointIn(pinned *pebble.Iterator, generation uint64) (checkpoint *wire.Checkpoint, err error) {
+	var unreadable error
+	err = scan(pinned, append(generationKey(generation), checkpointTag), append(generationKey(generation), checkpointTag+1), func(_, encoded []byte) bool {
 		checkpoint = &wire.Checkpoint{}
 		if checkpoint.UnmarshalVT(encoded) != nil || checkpoint.Membership == nil {
-			v.store.Failed(errors.New("the checkpoint is intact, but this release cannot read it"))
+			unreadable = errors.New("the checkpoint is intact, but this release cannot read it")
 		}
 		return false
 	})
+	return checkpoint, cmp.Or(err, unreadable)
+}
+
+// checkpoint is for a store that is opening, whose failures are errors. It returns nil if the generation has none.
+func (s *Store) checkpoint(generation uint64) (*wire.Checkpoint, error) {
+	pinned, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := checkpointIn(pinned, generation)
+	return checkpoint, classify(cmp.Or(err, pinned.Close()))
+}
+
+func (v view) Checkpoint() *wire.Checkpoint {
+	checkpoint, err := checkpointIn(v.pinned, v.generation)
+	v.store.check(err)
 	return checkpoint
 }
 
 func (v view) Scan(from string, visit func(string, []byte) bool) {
 	prefix := len(stateKey(v.generation, ""))
-	v.scan(stateKey(v.generation, from), generationKey(v.generation+1), func(key, value []byte) bool {
+	v.store.check(scan(v.pinned, stateKey(v.generation, from), generationKey(v.generation+1), func(key, value []byte) bool {
 		return visit(string(key[prefix:]), value)
-	})
+	}))
 }
 
 func (v view) Close() { v.store.check(v.pinned.Close()) }

@@ -5,12 +5,10 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"log/slog"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +40,7 @@ type Config struct {
 	SavePast func(iter.Seq[replica.ChangeBlock])
 	// Finished is called from another goroutine with the callbacks of writes that are synced.
 	Finished func(done ...func())
-	// Failed is called when the disk fails. It must not return.
+	// Failed is called when the disk fails. Damage that shows before Open returns is Open's error instead. Failed must not return.
 	Failed func(error)
 }
 
@@ -58,6 +56,8 @@ type Store struct {
 
 	// obsolete is the generation below which the next save drops the state, or zero.
 	obsolete atomic.Uint64
+
+	opening opening
 
 	// abandoned is set once the files are only waiting to be deleted.
 	abandoned atomic.Bool
@@ -75,9 +75,9 @@ type Store struct {
 	writers, savers sync.WaitGroup
 }
 
-// Open opens or creates a store.
+// Open opens or creates a store. Its error is ErrCorrupt if it meets damage, or if Pebble's goroutines do meanwhile.
 func Open(config Config) (_ *Store, err error) {
-	s := &Store{Config: config}
+	s := &Store{Config: config, opening: opening{active: true}}
 	if _, err = s.removeIncoming(); err != nil {
 		return nil, err
 	}
@@ -104,7 +104,12 @@ func Open(config Config) (_ *Store, err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
-	s.dropLeftovers(s.saved.Identity.GetGeneration())
+	if err = s.dropLeftovers(s.saved.Identity.GetGeneration()); err == nil {
+		err = s.opening.end()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.db.Close(), s.mark.close())
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.measureTables()
 	s.Shared.join(s)
@@ -116,31 +121,14 @@ func Open(config Config) (_ *Store, err error) {
 
 // dropLeftovers frees the generations before the live one, and a copy that was cut short. A whole one stays: if the
 // log has been lost, it is the state.
-func (s *Store) dropLeftovers(live uint64) {
-	s.dropGenerations(0, live)
-	next := s.View(live + 1)
-	whole := next.Checkpoint() != nil
-	if next.Close(); !whole {
-		s.dropGenerations(live+1, live+2)
+func (s *Store) dropLeftovers(live uint64) error {
+	if err := s.dropGenerations(0, live); err != nil {
+		return classify(err)
 	}
-}
-
-func classify(err error) error {
-	if pebble.IsCorruptionError(err) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	if whole, err := s.checkpoint(live + 1); whole != nil || err != nil {
+		return err
 	}
-	return err
-}
-
-func (s *Store) check(err error) {
-	if err == nil {
-		return
-	}
-	// Only the store's own goroutines are left by then.
-	if s.abandoned.Load() {
-		runtime.Goexit()
-	}
-	s.Failed(classify(err))
+	return classify(s.dropGenerations(live+1, live+2))
 }
 
 // whenSpace waits for space to make a write, unless that no longer matters.

@@ -326,6 +326,7 @@ func TestDamagedStateIsNeverMistaken(t *testing.T) {
 	}
 }
 
+// flip empties the file for a moment, so no store may have it open: Pebble reads tables in the background.
 func flip(path string, data []byte, at int) error {
 	if at >= 0 && at < len(data) {
 		data[at] ^= 1

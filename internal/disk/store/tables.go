@@ -27,10 +27,10 @@ const (
 func (s *Store) writeState(writes []replica.StateWrite) {
 	for _, write := range writes {
 		if before := s.obsolete.Swap(0); before > 0 {
-			s.dropGenerations(0, before)
+			s.check(s.dropGenerations(0, before))
 		}
 		if write.Clear {
-			s.dropGenerations(write.Generation, write.Generation+1)
+			s.check(s.dropGenerations(write.Generation, write.Generation+1))
 		}
 		if write.Checkpoint == nil && len(write.Changes) == 0 {
 			continue
