@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,7 +45,11 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 func (fs tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return patiently(fs.store.Shared, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+	file, err := patiently(fs.store.Shared, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+	if err == nil && slices.Contains(options, vfs.RandomReadsOption) {
+		file = &prefetchingFile{File: file}
+	}
+	return file, err
 }
 
 func (fs tableFS) OpenDir(name string) (vfs.File, error) {
