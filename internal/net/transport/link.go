@@ -180,3 +180,10 @@ func (l *link) sweep() {
 		}
 	}
 }
+
+// statedRoundTrip is what the topology says of the way to the peer.
+func (l *link) statedRoundTrip() time.Duration {
+	options := &l.transport.options
+	fleet := options.Topology()
+	return fleet.RoundTrip(fleet.RegionOf(options.Site), fleet.RegionOf(l.peer.name))
+}
