@@ -38,6 +38,9 @@ func (s *State) Outstanding() int {
 	return unsettled + orphans + s.Unwritten()
 }
 
+// InheritanceBytes implements replica.Bequeathing.
+func (s *State) InheritanceBytes() int { return s.Outstanding() * s.MeanValueBytes() }
+
 // holdsBack reports whether a deal may be waiting for heirs to take up what they have got.
 func (s *State) holdsBack() bool {
 	unsettled, orphans := s.Backlog()

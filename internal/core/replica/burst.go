@@ -78,3 +78,16 @@ func (r *Replica) awaitsCopiedFrames() bool {
 func (r *Replica) isIdleNeighbour(p *peer) bool {
 	return p.Heartbeat.Idle && !p.passedOver && r.now-p.HeardAt < detector.LateAfter && r.sameRegion(p.Site, r.Site) && r.couldLead(p)
 }
+
+// Bequeathing is a Machine that knows how much of a burst is still to come.
+type Bequeathing interface {
+	// InheritanceBytes is about the size of the values that heirs have yet to write anew.
+	InheritanceBytes() int
+}
+
+func (r *Replica) inheritanceBytes() int {
+	if machine, knows := r.machine.(Bequeathing); knows {
+		return machine.InheritanceBytes()
+	}
+	return 0
+}

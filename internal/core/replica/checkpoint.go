@@ -57,7 +57,9 @@ func (r *Replica) checkpointDue() bool {
 	switch {
 	case r.Bursting() && f.loan > 0:
 		// A checkpoint would take a quarter of a voter's time, and save each dealt record once more after its first write.
-		return max(t.unsavedBytes, f.past) >= r.unsavedLimit()-min(f.Log/3, r.unsavedLimit()/2)
+		// But one that the rest of the burst makes certain begins while the log has room for the writes that come meanwhile.
+		unsaved, limit := max(t.unsavedBytes, f.past), r.unsavedLimit()
+		return unsaved >= limit-min(f.Log/3, limit/2) || r.unsavedLog() >= limit/2 && unsaved >= limit/4 && unsaved+r.inheritanceBytes() > limit
 	case r.now-t.takenAt < minCheckpointGap, r.Bursting():
 		threshold *= maxCheckpointsJoined
 	case r.hushed():

@@ -40,3 +40,30 @@ func TestABurstBorrowsMemoryInPlaceOfCheckpoints(t *testing.T) {
 	l.run(20, time.Second)
 	require.Zero(t, used.Borrowed)
 }
+
+// bequeathing says that so many bytes of its burst are still to come.
+type bequeathing struct {
+	bulky
+	bytes int
+}
+
+func (b bequeathing) InheritanceBytes() int { return b.bytes }
+
+func TestABurstThatOutgrowsItsLoanIsSavedWhileTheLogHasRoom(t *testing.T) {
+	for toCome, saves := range map[int]bool{4 << 20: false, 100 << 20: true} {
+		l := newLoner(t)
+		l.core.machine = bequeathing{bytes: toCome}
+		l.core.Allow = func(use Use) Allowance {
+			allowed := Ample(use)
+			allowed.Log, allowed.Loan = 24<<20, 24<<20
+			return allowed
+		}
+		before := l.checkpoint.Index
+		for range 24 {
+			l.core.extendBurst()
+			l.run(2, 50*time.Millisecond)
+			l.ask(&wire.Request{Command: mebibyte})
+		}
+		require.Equal(t, saves, l.checkpoint.Index > before, "with %d bytes to come", toCome)
+	}
+}
