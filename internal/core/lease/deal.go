@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -54,10 +53,18 @@ func (s *State) deal(named *wire.Deal) {
 	}
 	wanted := s.dealWanted(named, dealerOf)
 	allowed := terms.allowance(s, DealRecords-wanted)
-	onlySettle := len(terms.vicinities) == 0 && s.scattered()
-	records := s.unsettled(allowed)
-	if onlySettle {
+	// Heirs near each owner need that owner's records in a row.
+	anyOrder := len(terms.vicinities) == 0
+	sweeps := anyOrder && s.sweeps(s.ofEndedSessions())
+	onlySettle := anyOrder && !sweeps && s.scattered()
+	var records []*record
+	switch {
+	case sweeps:
+		records = s.sweep(allowed)
+	case onlySettle:
 		records = s.unsettled(DealRecords)
+	default:
+		records = s.unsettled(allowed)
 	}
 	budget := allowed
 	for _, d := range dealers {
@@ -135,33 +142,6 @@ func (s *State) plainLot(r *record) (lot []*record, keeper *session) {
 		return nil, nil
 	}
 	return lot, keeper
-}
-
-// unsettled lists about so many of the records of ended sessions, each session's in key order.
-func (s *State) unsettled(left int) []*record {
-	count, _ := s.Backlog()
-	records := make([]*record, 0, min(count, left))
-	seen := map[lotName]bool{}
-	for _, c := range s.ended {
-		start := len(records)
-		c.records.Ascend(func(r *record) bool {
-			if left <= 0 {
-				return false
-			}
-			if r.bundle == "" || !s.has(bundleLots) {
-				records, left = append(records, r), left-1
-			} else if name := r.lotName(); !seen[name] {
-				// To settle one record of a lot settles all.
-				seen[name] = true
-				records, left = append(records, r), left-len(s.heldLot(r))
-			}
-			return true
-		})
-		if s.has(dealsInRuns) {
-			slices.SortFunc(records[start:], func(a, b *record) int { return strings.Compare(a.key, b.key) })
-		}
-	}
-	return records
 }
 
 // give grants a lot to the keeper, or goes on with the last heir's run, or starts another's.

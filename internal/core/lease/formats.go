@@ -159,4 +159,6 @@ const (
 	datedEvents
 	// A deal gives out wanted records first, keeps to a window, and prefers heirs near the last owner.
 	pacedDeals
+	// A large part of a large cell is dealt in the order of its keys.
+	sweptDeals
 )

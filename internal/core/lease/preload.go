@@ -9,8 +9,13 @@ type preloaded struct {
 	bytes   int
 	// lacks is how much of maxPreloadedBytes the node cannot spare.
 	lacks int
-	// next is how far each session's records have been read.
-	next map[*session]uint64
+	// next is how far each session's records have been read, in the order in which they will be dealt.
+	next map[*session]bookmark
+}
+
+type bookmark struct {
+	position uint64
+	key      string
 }
 
 // Preload reads into memory the values of up to count more records of a session that is about to
@@ -22,17 +27,25 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 		return 0
 	}
 	if p.next == nil {
-		p.next = map[*session]uint64{}
+		p.next = map[*session]bookmark{}
 	}
 	values := runReader{State: s, wants: func(_, r *record) bool { return r.owner.session == c && !r.preloaded() }}
-	c.records.AscendGreaterOrEqual(&record{position: p.next[c]}, func(r *record) bool {
+	index := c.records
+	if s.sweeps(c.records.Len()) {
+		index = s.ordered
+	}
+	index.AscendGreaterOrEqual(&record{position: p.next[c].position, key: p.next[c].key}, func(r *record) bool {
 		if seen == count || p.bytes >= maxPreloadedBytes-p.lacks {
 			return false
+		}
+		if r.owner.session != c {
+			p.next[c] = bookmark{key: r.key}
+			return true
 		}
 		if !r.inMemory() && r.version > 0 {
 			s.preloadRun(&values, r)
 		}
-		p.next[c] = r.position + 1
+		p.next[c] = bookmark{r.position + 1, r.key + "\x00"}
 		seen++
 		return true
 	})

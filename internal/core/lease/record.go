@@ -90,6 +90,9 @@ func (s *State) link(r *record) {
 	if owner := r.owner.session; owner != nil {
 		owner.records.ReplaceOrInsert(r)
 		owner.count(r, 1)
+		if owner.ended {
+			s.sweptTo = min(s.sweptTo, r.key)
+		}
 	}
 	for _, waiter := range r.queue {
 		waiter.waits[r] = struct{}{}

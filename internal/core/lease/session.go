@@ -287,7 +287,7 @@ func (s *State) end(c *session) {
 
 func (s *State) addEnded(c *session) {
 	i, _ := slices.BinarySearchFunc(s.ended, c, compareAttachments)
-	s.ended = slices.Insert(s.ended, i, c)
+	s.ended, s.sweptTo = slices.Insert(s.ended, i, c), ""
 }
 
 func compareAttachments(a, b *session) int {

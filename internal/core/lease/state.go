@@ -73,6 +73,8 @@ type State struct {
 	attached []*session
 	// ended lists, in the order of their attachment, the ended sessions whose records still name them.
 	ended []*session
+	// No record of theirs has a key before sweptTo. That only spares a sweep its way there, and is not saved.
+	sweptTo string
 	// endedNow lists the sessions that the current entry has ended.
 	endedNow []SessionID
 	pools    map[string]*pool
