@@ -2,7 +2,7 @@ package threads
 
 import (
 	"runtime"
-	"runtime/metrics"
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,34 +13,34 @@ type chain struct {
 	_    [7]*byte
 }
 
-var garbage []byte
-
-func cycles() uint64 {
-	sample := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
-}
-
+// The runtime's goal is moved to the heap. How far a heap grows during a real collection depends on which threads get a processor.
 func TestALongCollectionIsForeseenButNotAllTheTime(t *testing.T) {
 	var heap *chain
 	for range 2 * longCollectionBytes / 64 {
 		heap = &chain{next: heap}
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	runtime.GC()
-	watch, before := watchCollections(), cycles()
-	looks, foreseen := 0, 0
-	for cycles() == before {
-		for range 16 {
-			garbage = make([]byte, 32<<10)
-		}
-		looks++
-		if watch.longOneIsNear() {
-			foreseen++
-		}
-	}
+	watch := watchCollections()
+	require.False(t, watch.longOneIsNear(), "the heap may still double")
+	debug.SetGCPercent(10)
+	require.False(t, watch.longOneIsNear(), "it has a tenth to go")
+	debug.SetGCPercent(1)
+	require.True(t, watch.longOneIsNear())
 	runtime.KeepAlive(heap)
-	require.Positive(t, foreseen)
-	require.Less(t, foreseen, looks/2)
+}
+
+func TestAHeapThatGrowsFasterIsForeseenSooner(t *testing.T) {
+	const live, goal = 2 * longCollectionBytes, 4 * longCollectionBytes
+	for step, want := range map[uint64]int{512 << 10: 6, 4 << 20: 2} {
+		foreseen := 0
+		for heap := uint64(live); heap < goal; heap += step {
+			if foresees(live, goal, heap, step) {
+				foreseen++
+			}
+		}
+		require.Equal(t, want, foreseen, "steps of %d bytes", step)
+	}
 }
 
 func TestAShortCollectionNeedsNoThreads(t *testing.T) {
