@@ -1,19 +1,34 @@
-"""HTTP connections whose every step keeps to one deadline."""
+"""HTTP connections whose every step keeps to one deadline.
+
+Each call of a socket gives up the interpreter's lock, and must then wait behind every computing thread. So a
+small request is one send, and an answer that has come is one receive. The socket never blocks, since a
+timeout of its own would add a call to set it, and a poll before each send.
+"""
 
 import http.client
 import io
 import queue
+import selectors
 import socket
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
-from typing import Any
+from functools import partial
+from typing import TYPE_CHECKING, Any
 
 from . import threads
-from .deadline import Deadline, TimedReader
+from .clock import now
+from .deadline import Deadline
+
+if TYPE_CHECKING:
+    from _typeshed import WriteableBuffer
 
 # The most that TLS sends in one step, each of which has a timeout of its own.
 _PIECE_BYTES = 16 << 10
+# A call that cannot block and yet takes this long has waited for the interpreter's lock.
+_HELD_UP_SECONDS = 0.002
+# Neither needs a descriptor, or a call to set it up.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 
 class Connection(http.client.HTTPConnection):
@@ -24,11 +39,10 @@ class Connection(http.client.HTTPConnection):
         super().__init__(address, timeout=timeout)
         self.deadline: Deadline | None = None
         self._step_seconds, self._context = timeout, context
+        self._unsent = bytearray()
 
     def limit_steps(self, seconds: float) -> None:
         self._step_seconds = seconds
-        if self.sock:
-            self.sock.settimeout(seconds)
 
     def connect(self) -> None:
         deadline = Deadline(self._step_timeout())
@@ -38,29 +52,73 @@ class Connection(http.client.HTTPConnection):
             if self._context:
                 self.sock.settimeout(deadline.timeout())
                 self.sock = self._context.wrap_socket(self.sock, server_hostname=self.host)
-            self.sock.settimeout(self._step_seconds)
+            self.sock.setblocking(False)
         except BaseException:
             self.close()
             raise
 
     def send(self, data: Any) -> None:  # noqa: ANN401
+        """Keep a request's head or body for getresponse, which sends them together."""
+        self._unsent += data
+
+    def getresponse(self) -> http.client.HTTPResponse:
+        unsent, self._unsent = memoryview(self._unsent), bytearray()
         if not self.sock:
             self.connect()
-        whole = memoryview(data)
-        for start in range(0, len(whole), _PIECE_BYTES):
-            if self.deadline:
-                self.sock.settimeout(self._step_timeout())
-            self.sock.sendall(whole[start : start + _PIECE_BYTES])
+        while unsent:
+            send = partial(self.sock.send, unsent[:_PIECE_BYTES])
+            unsent = unsent[_step(self.sock, send, selectors.EVENT_WRITE, self._step_timeout()) :]
+        return super().getresponse()
 
     def response_class(self, sock: socket.socket, method: str) -> http.client.HTTPResponse:  # type: ignore[override]
         response = http.client.HTTPResponse(sock, method=method)
         response.fp.close()
-        reader = TimedReader(sock, lambda: self._step_timeout() if self.deadline else sock.gettimeout())
-        response.fp = io.BufferedReader(reader)
+        response.fp = io.BufferedReader(_Reader(sock, self._step_timeout))
         return response
 
     def _step_timeout(self) -> float:
         return min(self._step_seconds, self.deadline.timeout()) if self.deadline else self._step_seconds
+
+
+class _Reader(io.RawIOBase):
+    """Asks for a timeout before each read. Its file keeps the socket open until the answer is closed."""
+
+    def __init__(self, source: socket.socket, timeout: Callable[[], float]) -> None:
+        self._socket, self._timeout = source, timeout
+        self._file = source.makefile("rb", buffering=0)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: "WriteableBuffer") -> int:
+        receive = partial(self._socket.recv_into, buffer)
+        return _step(self._socket, receive, selectors.EVENT_READ, self._timeout())
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
+def _step(sock: socket.socket, call: Callable[[], int], needs: int, seconds: float) -> int:
+    """Send or receive some bytes, and wait for the socket only if it is not ready."""
+    began, first = now(), True
+    while True:
+        try:
+            return call()
+        except ssl.SSLWantReadError:
+            awaited = selectors.EVENT_READ
+        except ssl.SSLWantWriteError:
+            awaited = selectors.EVENT_WRITE
+        except BlockingIOError:
+            awaited = needs
+        taken = now() - began
+        # The answer has probably come while this thread waited for the lock.
+        if not first or taken < _HELD_UP_SECONDS:
+            with _Selector() as selector:
+                selector.register(sock, awaited)
+                if not selector.select(max(seconds - taken, 0)):
+                    raise TimeoutError("timed out")
+        first = False
 
 
 def _resolve(host: str, port: int, deadline: Deadline) -> Sequence[Any]:

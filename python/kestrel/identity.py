@@ -4,6 +4,8 @@ import math
 import os
 import re
 import ssl
+import threading
+import time
 from base64 import b64decode
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -66,26 +68,39 @@ class Identity:
             loaded = self._loaded = _Loaded(state, context, pair)
         return loaded.context
 
-    def recent_context(self) -> ssl.SSLContext:
-        """As context, but for the files as they were up to half a second ago."""
-        if self._loaded is not None and now() - self._looked < _LOOK_SECONDS:
-            return self._loaded.context
-        self._looked = now()
-        return self.context()
+    def look(self) -> None:
+        """Load the files if they have changed, unless the last look is less than half a second old."""
+        if now() - self._looked >= _LOOK_SECONDS:
+            self._looked = now()
+            # While a file is half copied, no new connection could take an open one's place.
+            with suppress(OSError):
+                self.context()
+
+    def look_until(self, done: threading.Event) -> None:
+        """Make the looks of connections that have no time for them."""
+        while not done.is_set():
+            self.look()
+            time.sleep(max(self._looked + _LOOK_SECONDS - now(), 0))
+
+    def outdates(self, context: ssl.SSLContext | None) -> bool:
+        """Whether the last look found other files than those of a context."""
+        return self._loaded is not None and self._loaded.context is not context
 
     def revokes(self, serial: int) -> bool:
-        with suppress(OSError):
-            self.recent_context()
+        """Whether the last look found a certificate revoked."""
         return serial in self._revoked
 
 
 class IdentityConnection(Connection):
-    """Sends nothing to a revoked node, and makes no request under files that were replaced a second ago."""
+    """Sends nothing to a revoked node, and makes no request under files that were replaced a second ago.
 
-    def __init__(self, address: str, timeout: float, identity: Identity) -> None:
+    If it is hurried, it looks at the files only to connect, and another thread must run Identity.look_until.
+    """
+
+    def __init__(self, address: str, timeout: float, identity: Identity, hurried: bool) -> None:
         # Only connect sets a context that is used.
         super().__init__(address, timeout, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
-        self._identity = identity
+        self._identity, self._hurried = identity, hurried
         self._serial = 0
 
     def connect(self) -> None:
@@ -98,15 +113,19 @@ class IdentityConnection(Connection):
     def putrequest(
         self, method: str, url: str, skip_host: bool = False, skip_accept_encoding: bool = False
     ) -> None:
-        # While a file is half copied, no new connection could take this one's place.
-        with suppress(OSError):
-            if self._identity.recent_context() is not self._context:
-                self.close()
+        self._look()
+        if self._identity.outdates(self._context):
+            self.close()
         if self.sock:
             self.check_node()
         super().putrequest(method, url, skip_host, skip_accept_encoding)
 
+    def _look(self) -> None:
+        if not self._hurried:
+            self._identity.look()
+
     def check_node(self) -> None:
+        self._look()
         if self._identity.revokes(self._serial):
             self.close()
             raise ssl.SSLError(f"the node's certificate {self._serial:x} is revoked")

@@ -25,20 +25,19 @@ from .deadline import Deadline
 from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
 from .expiry import Expiry, expiry_terms
 from .lease import Attachment, Lease
+from .pace import Pace
 from .stall import Stall
 from .transport import SILENCE_SECONDS, Message, call_on, stream_on
 from .undo import RETRY_SECONDS, Debts, Undoer
 
-_REMEMBERED_RENEWALS = 100
-# A node's wish may stretch a renewal period by this much, or shorten it to no less than this.
-_STRETCH_SECONDS = 0.003
-_SHORTEST_SECONDS = 0.02
+# So many more threads, each with a connection, renew while computing ones crowd the interpreter.
+_SPARE_RENEWERS = 3
 # The share of the TTL that a lease is believed; the rest allows for clock drift.
 _BELIEVED = 31 / 32
 
 
 class Session:
-    """A running controller. Two threads renew it and read its events until it is closed.
+    """A running controller. Threads renew it and read its events until it is closed.
 
     The ttl is how many seconds it may be silent before it loses its leases. The default is the fleet's.
     The address is where others reach the controller, which readers of its records are told.
@@ -72,13 +71,16 @@ class Session:
         self._cancelling: set[int] = set()
         # Where each moving home's leases wait for its next cell. No cell knows of it, so nothing extends it.
         self._moving: dict[str, Attachment] = {}
-        self._sequence = 0
         opened = self._call("OpenSession", **self._description)
         self._description |= {"site": opened["site"], "ttl_ms": opened["ttl_ms"]}
         self._ttl: float = opened["ttl_ms"] / 1000
-        self._renewal_period: float = opened["renewal_period_ms"] / 1000
+        self._pace = Pace(self._ttl, opened["renewal_period_ms"] / 1000)
+        self._spares: set[object] = set()
+        # Whether the node takes renewals' dates.
+        self._dated = False
         self._stall = Stall(self._transport, self._token, self._ttl)
         try:
+            self._transport.follow_identity(self._closed)
             threads.start(self._renew)
             threads.start(self._read_events)
         except BaseException:
@@ -164,7 +166,7 @@ class Session:
         """Make one request, and return its lease, or None if another is needed. Cancel what is left of it."""
         with self._lock:
             self._await_turn(key, deadline)
-            claim = Claim(key, terms, self._sequence + 1)
+            claim = Claim(key, terms, self._pace.sequence + 1)
             self._claims[claim.id] = claim
         refused = False
         try:
@@ -372,47 +374,63 @@ class Session:
             del self._leases[lease.key]
 
     def _renew(self) -> None:
-        sent: dict[int, float] = {}
-        dated = False
         while not self._closed.is_set():
-            with suppress(Error), closing(self._transport.connect(self._ttl / 2)) as connection:
-                while not self._closed.is_set():
-                    sequence = self._sequence = self._sequence + 1
-                    sent[sequence] = now()
-                    sent.pop(sequence - _REMEMBERED_RENEWALS, None)
-                    request = {"session": self._token, "sequence": sequence}
-                    if dated:
-                        request["sent_at_us"] = int(sent[sequence] * 1e6)
-                    if self._stall.check():
-                        request["stalled"] = True
-                    try:
-                        answer = call_on(connection, "Ownership/Renew", request)
-                    except Invalid:
-                        # The node may have been rolled back to 0.6.0.
-                        dated = False
-                        raise
-                    dated = answer.get("takes_sent_at", False)
-                    self._stall.renewed()
-                    self._confirm(answer["confirmations"], sent)
-                    age = now() - sent[sequence]
-                    self._rest(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))
+            with suppress(Error), closing(self._transport.connect(self._ttl / 2, hurried=True)) as connection:
+                while self._renew_on(connection):
+                    if self._pace.crowded:
+                        self._add_spare()
             self._stall.stumble()
-            self._rest(self._renewal_period)
+            self._wake_waiters()
+            time.sleep(self._pace.period)
 
-    def _rest(self, seconds: float) -> None:
-        """Wait for the next renewal, and see to those that may wait for a date or for a thread."""
+    def _add_spare(self) -> None:
+        """Start one, which starts the next: each start waits for the interpreter's lock."""
+        if len(self._spares) < _SPARE_RENEWERS:
+            self._spares.add(spare := object())
+            try:
+                threads.start(partial(self._renew_as_spare, spare))
+            except RuntimeError:
+                self._spares.discard(spare)
+
+    def _renew_as_spare(self, spare: object) -> None:
+        """Its failures say nothing of the path: a handshake may fail where small renewals pass."""
+        self._add_spare()
+        while self._pace.crowded and not self._closed.is_set():
+            with suppress(Error), closing(self._transport.connect(hurried=True)) as connection:
+                connection.limit_steps(self._ttl / 2)
+                while self._pace.crowded and self._renew_on(connection):
+                    continue
+            time.sleep(self._ttl)
+        self._spares.discard(spare)
+
+    def _renew_on(self, connection: Connection) -> bool:
+        """Make the next renewal, unless the session is closed by then."""
+        sequence, sent = self._pace.await_turn()
+        if self._closed.is_set():
+            return False
+        request = {"session": self._token, "sequence": sequence}
+        if self._dated:
+            request["sent_at_us"] = int(sent * 1e6)
+        if self._stall.check():
+            request["stalled"] = True
+        try:
+            answer = call_on(connection, "Ownership/Renew", request)
+        except Invalid:
+            # The node may have been rolled back to 0.6.0.
+            self._dated = False
+            raise
+        self._dated = answer.get("takes_sent_at", False)
+        self._stall.renewed()
+        self._confirm(answer["confirmations"], self._pace.sent)
+        self._pace.answered(sequence, answer.get("next_renewal_us", 0) / 1e6)
+        self._wake_waiters()
+        return True
+
+    def _wake_waiters(self) -> None:
+        """See to those that may wait for a date or for a thread."""
         with self._lock:
             self._changed.notify_all()
             self._undoer.staff()
-        time.sleep(max(seconds, 0))
-
-    def _pause(self, age: float, wished: float) -> float:
-        """Return how long the next renewal waits, given the age of the last and the node's wish."""
-        if not wished:
-            return self._renewal_period - age
-        if age + wished < _SHORTEST_SECONDS:
-            wished += self._renewal_period
-        return min(wished, self._renewal_period + _STRETCH_SECONDS - age)
 
     def _confirm(self, confirmations: list[Message], sent: dict[int, float]) -> None:
         with self._lock:

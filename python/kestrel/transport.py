@@ -6,14 +6,17 @@ import json
 import os
 import selectors
 import ssl
+import threading
 import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, nullcontext, suppress
+from functools import partial
 from typing import Any
 from urllib.parse import urlsplit
 
+from . import threads
 from .connection import Connection
 from .deadline import Deadline
 from .errors import Error, Invalid, Refused, Unknown, from_status
@@ -61,11 +64,18 @@ class Transport:
         view._shared = self.deadline()
         return view
 
-    def connect(self, timeout: float | None = None, deadline: Deadline | None = None) -> Connection:
+    def follow_identity(self, done: threading.Event) -> None:
+        """Start the thread that hurried connections rely on, if there are files to look at."""
+        if isinstance(self._tls, Identity):
+            threads.start(partial(self._tls.look_until, done))
+
+    def connect(
+        self, timeout: float | None = None, deadline: Deadline | None = None, *, hurried: bool = False
+    ) -> Connection:
         timeout = timeout or self.timeout
         connection: Connection
         if isinstance(self._tls, Identity):
-            connection = IdentityConnection(self._address, timeout, self._tls)
+            connection = IdentityConnection(self._address, timeout, self._tls, hurried)
         else:
             context = self._tls or (ssl.create_default_context() if self._secure else None)
             connection = Connection(self._address, timeout, context)
