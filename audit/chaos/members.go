@@ -5,6 +5,7 @@ package chaos
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -44,6 +45,24 @@ func (r *run) startMember(beside *process, prefix string, argv ...string) {
 	r.members = append(r.members, m)
 	r.startActor(m.sidecar)
 	r.startActor(m.program)
+}
+
+// awaitMembers returns once each has written the record that it founds. A JVM can outlast the calm as it starts.
+// A fault would then fail its first acquire, and the checker would demand an heir for a record that never had an owner.
+func (r *run) awaitMembers() {
+	deadline := time.Now().Add(recoveryLimit)
+	for _, m := range r.members {
+		key := m.program.site.Name + "/" + record.Kept + "-" + strings.TrimSuffix(m.program.prefix, "-")
+		for ; r.ctx.Err() == nil; r.sleep(200 * time.Millisecond) {
+			if found, err := r.reader.Client.Get(r.ctx, key); err == nil && found.Version > 0 {
+				break
+			}
+			if time.Now().After(deadline) {
+				r.fail("keeps-serving", "%s has not written %s, with no fault", m.name(), key)
+				return
+			}
+		}
+	}
 }
 
 func (r *run) memberProcesses() (all []*process) {

@@ -303,6 +303,7 @@ func (r *run) exercise() {
 		defer r.backup.end(syscall.SIGKILL)
 	}
 	r.sleep(calm)
+	r.awaitMembers()
 	if r.Feeds {
 		watches.Go(func() { r.consume(watching) })
 		watches.Go(func() { r.takeSnapshots(watching) })

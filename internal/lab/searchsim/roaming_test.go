@@ -51,6 +51,11 @@ func (s *Sim) listOf(site *Site) *hostwire.HostList {
 	return s.cells[site.Region].query(&hostwire.HostsQuery{Home: site.Name})[0]
 }
 
+// hostsOn leaves out what is struck, as receipts are.
+func (s *Sim) hostsOn(site *Site) []*hostwire.Listing {
+	return slices.DeleteFunc(s.listOf(site).Listings, (*hostwire.Listing).GetStruck)
+}
+
 func (w *roaming) act() {
 	r, site := w.racks[w.random.IntN(len(w.racks))], w.Sites[w.random.IntN(len(w.Sites))]
 	switch action := w.random.IntN(12); {
@@ -194,6 +199,6 @@ func TestReportsAndQueriesGoOnWithoutTheCellsAndHideNoNewHost(t *testing.T) {
 	r.neverHidden(t, s.Sites[1], 20*time.Second)
 	s.CellsDown["r0"] = false
 	r.neverHidden(t, s.Sites[1], 20*time.Second)
-	require.Len(t, s.listOf(home).Listings, r.size)
+	require.Len(t, s.hostsOn(home), r.size)
 	require.Empty(t, home.kestrel().Outbox().Own)
 }

@@ -79,7 +79,7 @@ func TestHostsThatJoinWhileTheirCellIsDownOutlastTheDisk(t *testing.T) {
 				u.CellsDown["r0"] = false
 				u.neverHidden(t, u.members[0], 30*time.Second)
 				require.Equal(t, []string{"r0/" + u.home.Name + " LOST_HOSTS"}, u.gaps(t), seed)
-				require.Len(t, u.listOf(u.home).Listings, u.size, seed)
+				require.Len(t, u.hostsOn(u.home), u.size, seed)
 				u.forgetSilent(u.home)
 				u.Run(2 * time.Second)
 				u.reboot(u.home, u.home.kestrel().Outbox())

@@ -187,6 +187,9 @@ func (n *Node) amendList(l *list) {
 			errand.Amend.Enrol = append(errand.Amend.Enrol, change)
 		}
 	}
+	if l == v.own && len(errand.sent) == len(l.pending) {
+		errand.Amend.Strike = append(errand.Amend.Strike, n.receipts()...)
+	}
 	l.busy = true
 	v.errands = append(v.errands, errand)
 }
@@ -257,6 +260,7 @@ func (n *Node) onAmended(l *list, sent []*hostwire.Listing, revision uint64) {
 func (n *Node) onOwnList(answer *hostwire.HostList) {
 	s := &n.site
 	s.dropOldRoll(answer)
+	s.dropReceipted(answer)
 	v, own, hosts := &s.inventory, s.inventory.own, s.awaited()
 	knowsAll := own.listed != nil && hosts[Nameless] == nil
 	own.revision, own.listed = answer.Revision, map[uint64]*hostwire.Listing{}

@@ -15,8 +15,9 @@ type outbox struct {
 	version, saved uint64
 	// needed is the version that the last call must find saved before it is answered.
 	needed uint64
-	// recalled has the removals that an earlier run left, until the list has been read.
-	recalled map[*hostwire.Listing]bool
+	// recalled has the changes that an earlier run left, until the list has been read, and recalledAs their version.
+	recalled   map[*hostwire.Listing]bool
+	recalledAs *searchwire.Stamp
 	// runs has the versions of earlier runs' outboxes that this one takes in, oldest first.
 	runs []*searchwire.Stamp
 	// From toldAt every batch that covers the site tells of the hosts that members have handed back.
@@ -105,11 +106,13 @@ func (n *Node) Remember(saved *searchwire.Outbox) {
 	}
 	runs := saved.GetRuns()
 	v.outbox.runs = slices.Clone(runs[max(len(runs)-maxRuns, 0):])
+	if len(runs) > 0 {
+		v.outbox.recalledAs = runs[len(runs)-1]
+	}
 	for _, change := range saved.GetOwn() {
 		v.propose(v.own, change)
-		if change.Struck {
-			v.outbox.recalled[change] = true
-		} else {
+		v.outbox.recalled[change] = true
+		if !change.Struck {
 			s.await(change)
 		}
 	}

@@ -131,7 +131,9 @@ func (n *Node) takeBack(unlisted []*hostwire.Listing) {
 		gone := retired && (order.before(last.order) || last.born != clock.Never)
 		change := s.inventory.own.pending[listing.Host]
 		removed := order.before(orderOf(change))
-		if (hosts[listing.Host] == nil || change.GetRevision() == rolled) && !gone && !removed {
+		// The list may yet end a wait that only a roll or an old disk calls for.
+		fromDisk := change.GetRevision() == rolled || s.inventory.outbox.recalled[change]
+		if (hosts[listing.Host] == nil || fromDisk) && !gone && !removed {
 			s.enrol(s.await(listing))
 		}
 	}
