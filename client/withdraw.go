@@ -27,7 +27,7 @@ type acquireName struct{ id, date uint64 }
 // Withdraw undoes the acquire that was granted the lease, for a caller in another program that has given up on its answer.
 // The lease and all that came with it are recalled. Once the controller has finished with them, their records go back as if the
 // acquire had failed. It does nothing to a lease that came in another way. If another acquire has returned one of the rest,
-// the undoing begins once that is withdrawn too.
+// the undoing begins once that is withdrawn too. A lease that has been lost can still be withdrawn.
 func (l *Lease) Withdraw() {
 	s := l.session
 	s.mu.Lock()
@@ -95,17 +95,19 @@ func (c *claim) takeBack(lot []*Lease) (done bool) {
 		l.lingering--
 		l.releaseRecalled()
 	}
-	if len(ended) == 0 {
+	if len(ended) == 0 && !errors.Is(lot[0].ended, ErrLost) {
 		c.endUndoing()
 		return true
 	}
 	s.claims[c.key] = append(s.claims[c.key], c)
 	c.cancel()
-	go func() {
-		// The cancel ends no mate that was pushed.
-		<-c.cleared
-		s.releaseLot(ended, returnTerms{})
-	}()
+	if len(ended) > 0 {
+		go func() {
+			// The cancel ends no mate that was pushed.
+			<-c.cleared
+			s.releaseLot(ended, returnTerms{})
+		}()
+	}
 	return true
 }
 

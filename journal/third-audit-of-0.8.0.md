@@ -5,7 +5,7 @@ It ran real processes on five cores of a busy machine, mostly two to four fleets
 
 ## What it found
 
-The realm's key, the reservation's key and the rule of heirs have since been mended. The rest are open.
+The realm's key, the reservation's key and the rule of heirs have since been mended. So have [the paused Java program](bugs/paused-program-gets-lost-lease.md), [the retired host and the false `failover`](bugs/old-disk-revives-retired-host.md). The rest are open.
 
 | Finding | Shown by |
 |---|---|

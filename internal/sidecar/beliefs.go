@@ -32,6 +32,7 @@ type beliefs struct {
 	// asking counts the running calls that name each key, and unwanted has the leases whose withdrawal waits for them.
 	asking   map[string]int
 	unwanted map[string][]*belief
+	lost     lostLeases
 	clock    reading
 	// deadline is the last one sent, and latest the highest under which any lease was believed.
 	deadline, latest clock.Instant
@@ -114,6 +115,9 @@ func (t *beliefs) add(lease *client.Lease) *belief {
 
 func (t *beliefs) forget(b *belief) {
 	delete(t.leases, nameOf(b.lease))
+	if b.told == client.Lost {
+		t.lost.add(b)
+	}
 	b.bundle.members = slices.DeleteFunc(b.bundle.members, func(member *belief) bool { return member == b })
 	if len(b.bundle.members) == 0 && t.bundles[b.bundle.name] == b.bundle {
 		delete(t.bundles, b.bundle.name)
@@ -214,6 +218,7 @@ func (t *beliefs) observe(latest reading) {
 	if now := time.Now(); t.clock.at(now) <= latest.at(now) {
 		t.clock = latest
 	}
+	t.lost.age()
 	t.sendDeadline()
 }
 

@@ -39,6 +39,18 @@ func aWithdrawalGivesTheWholeBundleBack(s scene) {
 	require.Len(s, (<-back).Mates(), 2)
 }
 
+func aWithdrawalUndoesALeaseThatWasLostInAPause(s scene) {
+	p := s.program(0)
+	p.take("acquire", object{"key": s.key})
+	p.paused.Store(true)
+	s.AwaitOwner(s.key, "")
+	require.Equal(s, s.name, s.record().Pool)
+	p.paused.Store(false)
+	p.event("lost")
+	fmt.Fprintf(p.socket, `{"call": "withdraw", "id": %d}`+"\n", p.lastID)
+	require.Eventually(s, func() bool { return s.record().Pool == "" }, patience, 10*time.Millisecond)
+}
+
 func aWithdrawalLeavesWhatWasHeldBefore(s scene) {
 	p := s.program(10 * time.Second)
 	leases := p.take("create", object{"bundle": s.name, "records": map[string][]byte{s.key: {1}, s.key + "2": {2}}})

@@ -1,6 +1,8 @@
 package sidecar
 
 import (
+	"errors"
+
 	"example.com/kestrel/client"
 )
 
@@ -90,7 +92,11 @@ func (t *beliefs) acquired(leases ...*client.Lease) (grants []grant) {
 				t.introduce(lease, ahead)
 			}
 			b := t.leases[nameOf(lease)]
-			grants = append(grants, grantOf(lease, b == nil || b.told != client.Resumed))
+			granted := grantOf(lease, b == nil || b.told != client.Resumed)
+			if granted.Lost = errors.Is(lease.Err(), client.ErrLost); granted.Lost && b == nil {
+				t.lost.add(&belief{lease: lease, told: client.Lost})
+			}
+			grants = append(grants, granted)
 		})
 	}
 	return grants

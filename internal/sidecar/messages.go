@@ -137,6 +137,8 @@ type grant struct {
 	Bundle  string `json:"bundle"`
 	Pushed  bool   `json:"pushed"`
 	Doubt   bool   `json:"doubt"`
+	// Lost is set in an answer whose lease has been lost already.
+	Lost bool `json:"lost,omitempty"`
 	// Reserved is set if the record is a reservation.
 	Reserved *reserved `json:"reserved,omitempty"`
 	Aliases  []string  `json:"aliases,omitempty"`
@@ -149,7 +151,7 @@ type reserved struct {
 
 func grantOf(lease *client.Lease, doubt bool) grant {
 	value, version := lease.Value()
-	g := grant{nameOf(lease), notNull(value), version, lease.Bundle(), lease.Pushed(), doubt, nil, lease.Aliases()}
+	g := grant{nameOf(lease), notNull(value), version, lease.Bundle(), lease.Pushed(), doubt, false, nil, lease.Aliases()}
 	if host, amounts := lease.Reserved(); amounts != nil {
 		g.Reserved = &reserved{host, amounts}
 	}

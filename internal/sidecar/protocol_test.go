@@ -49,6 +49,7 @@ func TestProtocol(t *testing.T) {
 		"withdraw-mates": aBundleGoesBackWithTheLastOfItsCalls,
 		"withdraw-label": aWithdrawalSparesAnEarlierLeaseWithTheLabel,
 		"withdraw-held":  aWithdrawalLeavesWhatWasHeldBefore,
+		"withdraw-lost":  aWithdrawalUndoesALeaseThatWasLostInAPause,
 		"large-bundle":   aLargeBundlesValuesGoAhead,
 		"stop-in-work":   aStoppingSidecarWaitsForTheWork,
 		"stop-in-queue":  aStoppingSidecarEndsWaitsInQueues,

@@ -94,6 +94,55 @@ class ScriptedTest(unittest.TestCase):
             self.expect(call)
             self.assertFalse(lease.held)
 
+    def answer_after_a_pause(self, call: str, fence: int) -> int:
+        """Grant a call its lease once the program's deadline has passed."""
+        request = self.expect(call)
+        self.seconds = 104
+        grant = {"key": "home/c", "fence": fence, "value": "", "version": 0, "bundle": "", "pushed": False}
+        self.send(event="granted", leases=[grant | {"doubt": False}])
+        self.send(id=request["id"], result=[grant | {"doubt": False}])
+        return int(request["id"])
+
+    def told_of(self, key: str) -> list[tuple[str, int]]:
+        self.send(event="lost", key="home/a", fence=7)
+        told: list[tuple[str, int]] = []
+        while (event := self.events.get(timeout=40)) != sidecar.Event("lost", self.first):
+            told += [(event.kind, event.lease.fence)] * (event.lease.key == key)
+        return told
+
+    def test_an_acquire_fails_if_its_lease_was_lost_in_a_pause(self) -> None:
+        acquiring = self.threads.submit(self.session.acquire, "home/c")
+        call = self.answer_after_a_pause("acquire", 8)
+        self.send(event="lost", key="home/c", fence=8)
+        self.send(event="deadline", until_us=106 * SECOND)
+        self.assertRaises(kestrel.Unknown, acquiring.result)
+        self.assertEqual(self.expect("cancel")["id"], call)
+        self.assertEqual(self.told_of("home/c"), [])
+
+    def test_a_request_without_a_limit_asks_again_and_returns_once_it_holds(self) -> None:
+        held = self.threads.submit(lambda: (lease := self.session.request("home/c")).held and lease.fence)
+        self.answer_after_a_pause("request", 8)
+        self.send(event="lost", key="home/c", fence=8)
+        self.send(event="deadline", until_us=0)
+        self.answer_after_a_pause("request", 9)
+        self.send(event="deadline", until_us=106 * SECOND)
+        self.assertEqual(held.result(), 9)
+        self.assertEqual(self.told_of("home/c"), [("granted", 9)])
+
+    def test_an_acquire_whose_lease_stays_in_doubt_runs_out_of_time_and_shows_nothing(self) -> None:
+        acquiring = self.threads.submit(self.session.acquire, "home/c", timeout=1)
+        self.answer_after_a_pause("acquire", 8)
+        while not self.session._link._undecided:
+            self.expect("alive")
+        while not acquiring.done():
+            self.expect("alive")
+            self.seconds += 1
+        self.assertRaises(kestrel.Unknown, acquiring.result)
+        self.send(event="recalled", key="home/c", fence=8)
+        self.assertEqual(self.expect("finished")["fence"], 8)
+        self.send(event="released", key="home/c", fence=8)
+        self.assertEqual(self.told_of("home/c"), [])
+
     def test_a_write_is_unknown_if_the_sidecar_dies(self) -> None:
         write = self.first.put_async(b"perhaps")
         self.expect("put")

@@ -22,6 +22,8 @@ class Beliefs:
 
     holds rests on nothing else. The program's events and work follow, in steps that are each marked as done
     only afterwards, so that one which has failed is taken again.
+
+    An acquired lease is hidden until it is first held or recalled. After a pause it may be lost before that.
     """
 
     def __init__(
@@ -83,7 +85,7 @@ class Beliefs:
         if self.forked:
             return []
         with self._lock:
-            return list(self._leases.values())
+            return [lease for lease in self._leases.values() if not _hidden(lease)]
 
     def mates(self, lease: Lease) -> list[Lease]:
         if self.forked:
@@ -117,7 +119,8 @@ class Beliefs:
             for lease in leases:
                 self._leases[lease.key, lease.fence] = lease
                 self._lots.setdefault(lease._lot, set()).add(lease)
-                self._events.put(Event("granted", lease))
+                if lease.pushed:
+                    self._events.put(Event("granted", lease))
             for lease in leases:
                 self._review(lease)
 
@@ -130,14 +133,25 @@ class Beliefs:
             lease.recalled |= kind == "recalled"
             lease._ended |= kind != "recalled"
             self._interrupt(lease)
-            self._events.put(Event(kind, lease))
+            if kind == "recalled" and not (_hidden(lease) and lease._unwanted):
+                self._take(lease)
+            if not _hidden(lease):
+                self._events.put(Event(kind, lease))
+            elif kind == "recalled":
+                self._finished(lease)
             if lease._ended:
                 self._forget(lease)
+
+    def disown(self, lease: Lease) -> None:
+        """Keep a lease and its mates hidden through the recall that follows the withdrawal of their call."""
+        with self._lock:
+            for member in self._lots.get(lease._lot, ()):
+                member._unwanted = True
 
     def lose_all(self) -> None:
         with self._lock:
             self._until_us = 0
-            for lease in self.leases():
+            for lease in list(self._leases.values()):
                 self.change(lease, "lost")
             self._lots.clear()
 
@@ -215,12 +229,21 @@ class Beliefs:
         if self._is_over(lease):
             return
         doubted = lease._unconfirmed or not self._alive
+        if not doubted:
+            self._take(lease)
+        elif _hidden(lease):
+            return
         if doubted != lease._doubted:
             if doubted:
                 self._interrupt(lease)
             self._events.put(Event("doubt" if doubted else "resumed", lease))
             lease._doubted = doubted
         self._start_work(lease)
+
+    def _take(self, lease: Lease) -> None:
+        if _hidden(lease):
+            self._events.put(Event("granted", lease))
+        lease._taken = True
 
     def _start_work(self, lease: Lease) -> bool:
         """Return False if work is due, and has to wait for a thread."""
@@ -268,3 +291,7 @@ class Beliefs:
             if lease._working is threading.current_thread():
                 lease._working, lease._worked = None, lease._worked and not failed
             self._review(lease)
+
+
+def _hidden(lease: Lease) -> bool:
+    return not (lease.pushed or lease._taken)

@@ -6,11 +6,14 @@ import queue
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from ..errors import Error
+from ..errors import Error, Unknown
 from ..threads import persist
 from .wire import Message, error_of
+
+if TYPE_CHECKING:
+    from .lease import Lease
 
 # All links share these, so that a late withdrawal never names a call of the next.
 _ids = itertools.count(1)
@@ -44,12 +47,21 @@ class Call:
             return float(self.request["timeout_ms"] / 1000 + _LEAVING_SECONDS)
         return math.inf if self.request.get("wait") or self.request["call"] in _ENDLESS else usual
 
-    def finish(self, answer: Message) -> None:
+    def finish(self, answer: Message) -> bool:
+        """Take an answer. False says that the outcome is left to decide."""
         self.settle()
         if "error" in answer:
             self.conclude(error_of(answer))
-        else:
-            self.conclude(self._convert(answer["result"]) if self._convert else None)
+            return True
+        return self._take(self._convert(answer["result"]) if self._convert else None)
+
+    def _take(self, result: Any) -> bool:  # noqa: ANN401
+        self.conclude(result)
+        return True
+
+    def decide(self) -> bool:
+        """Conclude an answered call if that is possible by now, and return whether it is over."""
+        return True
 
     def conclude(self, outcome: object) -> None:
         """Give the caller a result or an error."""
@@ -70,6 +82,26 @@ class Call:
         if isinstance(outcome := self._outcomes.get(), Error):
             raise outcome
         return outcome
+
+
+class Acquire(Call):
+    """A call for a lease. It succeeds only once the program has held that, or been told of its recall."""
+
+    lease: "Lease | None" = None
+    # Whether the lease has ended first.
+    missed = False
+
+    def _take(self, result: "Lease") -> bool:
+        self.lease = result
+        return self.decide()
+
+    def decide(self) -> bool:
+        if self.lease and self.lease._taken:
+            self.conclude(self.lease)
+        elif self.lease and self.lease._ended:
+            self.missed = True
+            self.conclude(Unknown(f"the lease of {self.lease.key!r} has ended before it could be held"))
+        return self.future.done()
 
 
 def _nothing() -> None:

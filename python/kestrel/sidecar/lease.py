@@ -67,6 +67,8 @@ class Lease:
 
         # The lock of the session's beliefs guards the rest.
         self._ended = False
+        # Whether the program has held it or been told of its recall, and whether a call gave up first.
+        self._taken = self._unwanted = False
         # The sidecar's last word, and what the program was last told.
         self._unconfirmed: bool = grant["doubt"]
         self._doubted = False

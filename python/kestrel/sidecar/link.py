@@ -37,6 +37,8 @@ class Link:
         self._lock = threading.Lock()
         # A call that is here will be finished, and no other is sent.
         self._calls: dict[int, Call] = {}
+        # Those of them that are answered, and wait for their leases to be held. It is the reader's.
+        self._undecided: list[Call] = []
         self._bytes = 0
         self._begun = self._ended = False
         self._sender: threading.Thread | None = None
@@ -136,11 +138,27 @@ class Link:
             self._receipts.clear()
         elif "event" in message:
             on_event(message)
+            # A deadline answers each pulse.
+            if message["event"] == "deadline" and self._undecided:
+                self._decide()
         else:
             self._finish(self._calls[message["id"]], message)
 
     def _finish(self, call: Call, answer: Message) -> None:
-        call.finish(answer)
+        if call.finish(answer):
+            self._forget(call)
+        else:
+            self._undecided.append(call)
+
+    def _decide(self) -> None:
+        calls, self._undecided = self._undecided, []
+        for call in calls:
+            if call.decide():
+                self._forget(call)
+            else:
+                self._undecided.append(call)
+
+    def _forget(self, call: Call) -> None:
         with self._lock:
             self._bytes -= self._calls.pop(call.id).size
 

@@ -17,7 +17,7 @@ from ..client import Host
 from ..errors import Error, Invalid, Refused, Unknown
 from ..expiry import Expiry, expiry_terms
 from .beliefs import Beliefs
-from .call import Call
+from .call import Acquire, Call
 from .client import Client, host_of
 from .lease import Event, EventKind, Lease, Mutation
 from .link import PULSE_SECONDS, Link
@@ -274,7 +274,7 @@ class Session:
         """Return the lease of a grant in an answer. If the session has none, it has ended already."""
         if not (lease := self._beliefs.find(grant["key"], grant["fence"])):
             lease = Lease(self, grant)
-            lease._ended = True
+            lease._ended, lease._taken = True, not grant.get("lost")
         return lease
 
     def _ask(self, request: Message, key: str, timeout: float | None = None) -> Lease:
@@ -286,14 +286,24 @@ class Session:
     def _await_grant(self, request: Message, granted: Callable[[Any], Lease], timeout: float | None) -> Lease:
         if timeout is not None:
             request["timeout_ms"] = max(math.ceil(timeout * 1000), 1)
-        call = Call(request, granted)
+        while True:
+            call = Acquire(request, granted)
+            try:
+                lease: Lease = self._make(call)
+                return lease
+            except BaseException as error:
+                if isinstance(error, Unknown) or not isinstance(error, Error):
+                    self._withdraw(call)
+                # A caller that waits without a limit goes on waiting.
+                if not (isinstance(error, Unknown) and call.missed and call.patience(0) == math.inf):
+                    raise
+
+    def _withdraw(self, call: Acquire) -> None:
         try:
-            lease: Lease = self._make(call)
-            return lease
-        except BaseException as error:
-            if isinstance(error, Unknown) or not isinstance(error, Error):
-                self._link.withdraw(call)
-            raise
+            if call.lease:
+                self._beliefs.disown(call.lease)
+        finally:
+            self._link.withdraw(call)
 
     def _open(self) -> Link:
         connection = Connection(self._socket)

@@ -22,6 +22,8 @@ import java.util.function.Consumer;
  *
  * <p>{@link #holds} rests on nothing else, and allocates nothing. The program's events and work follow, in steps that
  * are each marked as done only afterwards, so that one which has failed is taken again.
+ *
+ * <p>An acquired lease is hidden until it is first held or recalled. After a pause it may be lost before that.
  */
 final class Beliefs {
     private static final Duration RERUN_AFTER = Duration.ofSeconds(1);
@@ -31,6 +33,10 @@ final class Beliefs {
     static final class State {
         volatile boolean ended;
         volatile boolean recalled;
+        /** Whether the program has held the lease, or been told of its recall. */
+        volatile boolean taken;
+        /** Whether a call for it has given up. */
+        private boolean unwanted;
         /** Opened, and replaced, whenever the lease stops being held. */
         volatile CountDownLatch interruption = new CountDownLatch(1);
         /** The sidecar's last word. */
@@ -89,7 +95,7 @@ final class Beliefs {
     }
 
     synchronized List<Lease> leases() {
-        return List.copyOf(leases.values());
+        return leases.values().stream().filter(lease -> !isHidden(lease)).toList();
     }
 
     synchronized List<Lease> mates(Lease lease) {
@@ -130,7 +136,9 @@ final class Beliefs {
         for (Lease lease : granted) {
             leases.put(lease.name, lease);
             lots.computeIfAbsent(lease.lot, lot -> new HashSet<>()).add(lease);
-            emit(new Event(Kind.GRANTED, lease));
+            if (lease.pushed()) {
+                emit(new Event(Kind.GRANTED, lease));
+            }
         }
         granted.forEach(this::review);
     }
@@ -144,15 +152,40 @@ final class Beliefs {
         lease.state.recalled |= kind == Kind.RECALLED;
         lease.state.ended |= kind != Kind.RECALLED;
         lease.state.interrupt();
-        emit(new Event(kind, lease));
+        if (kind == Kind.RECALLED && !(isHidden(lease) && lease.state.unwanted)) {
+            take(lease);
+        }
+        if (!isHidden(lease)) {
+            emit(new Event(kind, lease));
+        } else if (kind == Kind.RECALLED) {
+            finished.accept(lease);
+        }
         if (lease.state.ended) {
             forget(lease);
         }
     }
 
+    /** Keeps a lease and its mates hidden through the recall that follows the withdrawal of their call. */
+    synchronized void disown(Lease lease) {
+        for (Lease member : members(lease.lot)) {
+            member.state.unwanted = true;
+        }
+    }
+
+    private static boolean isHidden(Lease lease) {
+        return !lease.pushed() && !lease.state.taken;
+    }
+
+    private void take(Lease lease) {
+        if (isHidden(lease)) {
+            emit(new Event(Kind.GRANTED, lease));
+        }
+        lease.state.taken = true;
+    }
+
     synchronized void loseAll() {
         untilMicros = 0;
-        for (Lease lease : leases()) {
+        for (Lease lease : List.copyOf(leases.values())) {
             change(lease, Kind.LOST);
         }
     }
@@ -238,10 +271,19 @@ final class Beliefs {
             finished.accept(lease);
             state.recallSeen = false;
         }
-        if (isOver(lease)) {
+        if (!isOver(lease)) {
+            reviewStanding(lease);
+        }
+    }
+
+    private void reviewStanding(Lease lease) {
+        State state = lease.state;
+        boolean doubted = state.unconfirmed || !alive;
+        if (!doubted) {
+            take(lease);
+        } else if (isHidden(lease)) {
             return;
         }
-        boolean doubted = state.unconfirmed || !alive;
         if (doubted != state.doubted) {
             if (doubted) {
                 state.interrupt();

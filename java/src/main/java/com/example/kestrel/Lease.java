@@ -21,7 +21,7 @@ public final class Lease {
 
     record Grant(
             String key, long fence, byte[] value, long version, String bundle, boolean pushed, boolean doubt,
-            Reserved reserved, List<String> aliases) {}
+            boolean lost, Reserved reserved, List<String> aliases) {}
 
     private record Saved(byte[] value, long version) {}
 

@@ -34,6 +34,8 @@ final class Link {
     private final List<String> receipts;
     /** Those that this link's sidecar has yet to cancel, even of answered calls. It is the reader's too. */
     private final Set<String> undoing = new HashSet<>();
+    /** The calls that are answered, and wait for their leases to be held. It is the reader's too. */
+    private final List<Call<?>> undecided = new LinkedList<>();
     /** It is made while there is memory for it. */
     private final Threads.Body hangUp = this::hangUp;
 
@@ -73,7 +75,7 @@ final class Link {
         call.bytes = line.length;
         call.dueMillis = ageMillis + call.request.patienceMillis(connection.timeoutMillis());
         firstDueMillis = Math.min(firstDueMillis, call.dueMillis);
-        Long id = call.request.id();
+        Long id = call.id;
         try {
             calls.put(id, call);
             unsent.add(line);
@@ -169,13 +171,31 @@ final class Link {
                 case "undoing" -> undoing.add(message.get("receipt").getAsString());
                 case "undone" -> undoing.remove(message.get("receipt").getAsString());
                 case "cancelled" -> receipts.clear();
+                case "deadline" -> {
+                    // One answers each pulse.
+                    onEvent.accept(message);
+                    decide();
+                }
                 default -> onEvent.accept(message);
             }
             return;
         }
         Call<?> call = find(message.get("id").getAsLong());
-        call.finish(message);
-        forget(call);
+        if (call.finish(message)) {
+            forget(call);
+        } else {
+            undecided.add(call);
+        }
+    }
+
+    private void decide() {
+        for (var each = undecided.iterator(); each.hasNext();) {
+            Call<?> call = each.next();
+            if (call.decide()) {
+                each.remove();
+                forget(call);
+            }
+        }
     }
 
     private synchronized boolean begin() {
@@ -198,7 +218,7 @@ final class Link {
     }
 
     private synchronized void forget(Call<?> call) {
-        calls.remove(call.request.id());
+        calls.remove(call.id);
         callBytes -= call.bytes;
     }
 

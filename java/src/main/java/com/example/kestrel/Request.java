@@ -58,7 +58,11 @@ final class Request {
         if (fields.has("timeout_ms")) {
             return fields.get("timeout_ms").getAsLong() + LEAVING_MILLIS;
         }
-        return fields.has("wait") || ENDLESS.contains(fields.get("call").getAsString()) ? Long.MAX_VALUE / 2 : usual;
+        return endless() ? Long.MAX_VALUE / 2 : usual;
+    }
+
+    boolean endless() {
+        return !fields.has("timeout_ms") && (fields.has("wait") || ENDLESS.contains(fields.get("call").getAsString()));
     }
 
     byte[] line() {

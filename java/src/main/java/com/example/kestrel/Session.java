@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A controller's claim to be alive, which the sidecar renews for as long as this JVM runs. If the sidecar goes, or
@@ -119,7 +120,7 @@ public final class Session implements AutoCloseable {
         Request request = new Request("place").with("query", query.terms).with("amounts", amounts).with("value", value);
         return awaitGrant(request, result -> new Reservation(
                 Json.GSON.fromJson(result.getAsJsonObject().get("host"), Answer.Host.class),
-                known(leasesOf(result.getAsJsonObject().get("leases")).get(0))));
+                known(result.getAsJsonObject().get("leases")).get(0)), Reservation::lease);
     }
 
     /** Changes records of one home, all or none, and returns their new versions. */
@@ -132,7 +133,7 @@ public final class Session implements AutoCloseable {
 
     /** Waits until a session with a capacity can inherit in every cell. */
     public void awaitStandby() {
-        callInterruptibly(new Request("wait_standby"), result -> result);
+        callInterruptibly(new Request("wait_standby"));
     }
 
     /** Inherits no more, and gradually gives the records to the pool. It returns when none remain. */
@@ -145,7 +146,7 @@ public final class Session implements AutoCloseable {
         boolean before = draining;
         draining = true;
         try {
-            callInterruptibly(new Request("drain").with("to", successor), result -> result);
+            callInterruptibly(new Request("drain").with("to", successor));
         } catch (KestrelException e) {
             draining = before || e.reason() == Reason.UNKNOWN;
             throw e;
@@ -176,7 +177,10 @@ public final class Session implements AutoCloseable {
 
     /** Sends a call. Its result is converted in the reading thread, before any later message is read. */
     <T> CompletableFuture<T> start(Request request, Function<JsonElement, T> convert, List<?> leaving) {
-        var call = new Call<>(request, convert, beliefs, leaving);
+        return start(new Call<>(request, convert, beliefs, leaving));
+    }
+
+    private <T> CompletableFuture<T> start(Call<T> call) {
         Link current = link;
         try {
             call.prepare();
@@ -228,19 +232,41 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    private <T> T callInterruptibly(Request request, Function<JsonElement, T> convert) {
-        return await(() -> start(request, convert, List.of()),
-                () -> link.tell(new Request("cancel").numbered(request.id())));
+    private void callInterruptibly(Request request) {
+        await(() -> start(request, result -> result, List.of()), () -> cancel(request));
     }
 
-    private <T> T awaitGrant(Request request, Function<JsonElement, T> convert) {
-        try {
-            return callInterruptibly(request, convert);
-        } catch (Throwable e) {
-            if (!(e instanceof KestrelException failure) || failure.reason() == Reason.UNKNOWN) {
-                link.withdraw(request);
+    private <T> T awaitGrant(Request request, Function<JsonElement, T> convert, Function<T, Lease> leaseOf) {
+        while (true) {
+            var call = new Acquire<>(request, convert, leaseOf, beliefs);
+            try {
+                return await(() -> start(call), () -> {
+                    call.interrupted = true;
+                    cancel(request);
+                });
+            } catch (Throwable e) {
+                if (!(e instanceof KestrelException failure) || failure.reason() == Reason.UNKNOWN) {
+                    withdraw(call);
+                }
+                // A caller that waits without a limit goes on waiting.
+                if (!(e instanceof KestrelException && call.missed && request.endless()) || call.interrupted) {
+                    throw e;
+                }
             }
-            throw e;
+        }
+    }
+
+    private void cancel(Request request) {
+        link.tell(new Request("cancel").numbered(request.id()));
+    }
+
+    private void withdraw(Acquire<?> call) {
+        try {
+            if (call.lease != null) {
+                beliefs.disown(call.lease);
+            }
+        } finally {
+            link.withdraw(call.request);
         }
     }
 
@@ -248,7 +274,7 @@ public final class Session implements AutoCloseable {
         for (AcquireOption option : options) {
             request.with(option.field, option.value);
         }
-        return awaitGrant(request, grants -> leasesOf(grants).stream().map(this::known).toList());
+        return awaitGrant(request, this::known, leases -> leases.get(0));
     }
 
     private List<Lease> leasesOf(JsonElement grants) {
@@ -264,11 +290,19 @@ public final class Session implements AutoCloseable {
         return grant.value() == null ? valuesAhead.get(new Lease.Name(grant.key(), grant.fence())) : grant.value();
     }
 
-    /** Returns the session's own lease for one in an answer. If it has none, that has ended already. */
-    private Lease known(Lease answered) {
-        Lease own = beliefs.find(answered.name);
-        answered.state.ended = true;
-        return own == null ? answered : own;
+    private List<Lease> known(JsonElement grants) {
+        return Stream.of(Json.GSON.fromJson(grants, Lease.Grant[].class)).map(this::known).toList();
+    }
+
+    /** Returns the session's own lease for a grant in an answer. If it has none, that has ended already. */
+    private Lease known(Lease.Grant grant) {
+        Lease lease = beliefs.find(new Lease.Name(grant.key(), grant.fence()));
+        if (lease == null) {
+            lease = new Lease(this, grant, grant.value());
+            lease.state.ended = true;
+            lease.state.taken = !grant.lost();
+        }
+        return lease;
     }
 
     private static long[] saved(List<Mutation> batch, JsonElement result) {
@@ -286,7 +320,7 @@ public final class Session implements AutoCloseable {
      * 200 classes in a standby's first failover, which takes 50 ms of an idle core.
      */
     private void warmUp() {
-        var grant = new Lease.Grant("home/sample", 1, new byte[1], 1, "", true, false, null, null);
+        var grant = new Lease.Grant("home/sample", 1, new byte[1], 1, "", true, false, false, null, null);
         List<Lease> sample = leasesOf(Json.GSON.toJsonTree(List.of(grant)));
         var unused = new Beliefs(new Controller("sample"), lease -> { });
         unused.setDeadline(Long.MAX_VALUE);

@@ -83,7 +83,7 @@ final class ScriptedTest {
         while (true) {
             JsonObject request = JsonParser.parseString(requests.readLine()).getAsJsonObject();
             if (request.get("call").getAsString().equals(call)) {
-                return request.get("id").getAsLong();
+                return request.has("id") ? request.get("id").getAsLong() : 0;
             }
         }
     }
@@ -142,6 +142,72 @@ final class ScriptedTest {
         threads.submit(second::delete);
         expect("write");
         assertFalse(second.held());
+    }
+
+    /** Grants a call its lease once the program's deadline has passed. */
+    private long answerAfterAPause(String call, long fence) throws IOException {
+        long id = expect(call);
+        String grant = "{'key': 'home/c', 'fence': %d, 'value': '', 'bundle': '', 'pushed': false}".formatted(fence);
+        send("{'event': 'deadline', 'until_us': 1}");
+        send("{'event': 'granted', 'leases': [%s]}", grant);
+        send("{'id': %d, 'result': [%s]}", id, grant);
+        return id;
+    }
+
+    private List<String> toldOf(String key) throws Exception {
+        send("{'event': 'lost', 'key': 'home/a', 'fence': 7}");
+        List<String> told = new ArrayList<>();
+        for (Event event = events.take(); event.kind() != Event.Kind.LOST || event.lease() != first; ) {
+            if (event.lease().key().equals(key)) {
+                told.add(event.kind() + " " + event.lease().fence());
+            }
+            event = events.take();
+        }
+        return told;
+    }
+
+    @Test
+    void anAcquireFailsIfItsLeaseWasLostInAPause() throws Exception {
+        Future<Lease> acquiring = threads.submit(() -> session.tryAcquire("home/c"));
+        long id = answerAfterAPause("acquire", 8);
+        send("{'event': 'lost', 'key': 'home/c', 'fence': 8}");
+        send("{'event': 'deadline', 'until_us': %d}", Long.MAX_VALUE);
+        assertEquals(Reason.UNKNOWN, failureOf(acquiring));
+        assertEquals(id, expect("cancel"));
+        assertEquals(List.of(), toldOf("home/c"));
+    }
+
+    @Test
+    void aRequestWithoutALimitAsksAgainAndReturnsOnceItHolds() throws Exception {
+        Future<Long> held = threads.submit(() -> {
+            Lease lease = session.request("home/c");
+            return lease.held() ? lease.fence() : 0;
+        });
+        answerAfterAPause("request", 8);
+        send("{'event': 'lost', 'key': 'home/c', 'fence': 8}");
+        send("{'event': 'deadline', 'until_us': 0}");
+        answerAfterAPause("request", 9);
+        send("{'event': 'deadline', 'until_us': %d}", Long.MAX_VALUE);
+        assertEquals(9, held.get());
+        assertEquals(List.of("GRANTED 9"), toldOf("home/c"));
+    }
+
+    @Test
+    void anInterruptEndsTheWaitForALeaseInDoubtAndShowsNothing() throws Exception {
+        var caller = new LinkedBlockingQueue<Thread>();
+        Future<Lease> acquiring = threads.submit(() -> {
+            caller.add(Thread.currentThread());
+            return session.acquire("home/c");
+        });
+        answerAfterAPause("acquire", 8);
+        caller.take().interrupt();
+        expect("cancel");
+        send("{'event': 'deadline', 'until_us': 0}");
+        assertEquals(Reason.UNKNOWN, failureOf(acquiring));
+        send("{'event': 'recalled', 'key': 'home/c', 'fence': 8}");
+        expect("finished");
+        send("{'event': 'released', 'key': 'home/c', 'fence': 8}");
+        assertEquals(List.of(), toldOf("home/c"));
     }
 
     @Test
