@@ -58,6 +58,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 
 - [Credit, not guesses](credit.md): one window for each stream of writes.
 - [Windows that fit the voters](windows.md): credit for a dense cell's burst, a far voter that keeps up, and quicker copies and failback.
+- [A dense burst on small nodes](a-dense-burst-on-small-nodes.md): values in key order, prefetching, and a path that has grown.
 - [Staying up when the machine is full](overload.md): the first collapse, and its remedies.
 - [Breaking the loops that kept a full fleet collapsed](breaking-the-loops.md): lateness must start no work.
 - [Why busy heirs collapse](the-collapse.md): the loops behind the grown fleet's failure.

@@ -34,21 +34,26 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 	if s.sweeps(c.records.Len()) {
 		index = s.ordered
 	}
-	index.AscendGreaterOrEqual(&record{position: p.next[c].position, key: p.next[c].key}, func(r *record) bool {
+	next, passed := p.next[c], 0
+	index.AscendGreaterOrEqual(&record{position: next.position, key: next.key}, func(r *record) bool {
 		if seen == count || p.bytes >= maxPreloadedBytes-p.lacks {
 			return false
 		}
 		if r.owner.session != c {
-			p.next[c] = bookmark{key: r.key}
+			// Others' records count a little, so that no call walks a whole cell.
+			if passed++; passed%sweptShare == 0 {
+				next.key, seen = r.key, seen+1
+			}
 			return true
 		}
 		if !r.inMemory() && r.version > 0 {
 			s.preloadRun(&values, r)
 		}
-		p.next[c] = bookmark{r.position + 1, r.key + "\x00"}
+		next = bookmark{r.position + 1, r.key + "\x00"}
 		seen++
 		return true
 	})
+	p.next[c] = next
 	return seen
 }
 

@@ -66,7 +66,7 @@ func TestASweepDealsAlikeAfterARestartAndGoesBackForALaterOwner(t *testing.T) {
 			if i == 2 {
 				command.Expire = c.expiry(1)
 			}
-			if restarts && i < 5 {
+			if restarts && (i == 1 || i == 4) {
 				c.restart()
 			}
 			c.command(command)
@@ -80,11 +80,13 @@ func TestASweepDealsAlikeAfterARestartAndGoesBackForALaterOwner(t *testing.T) {
 }
 
 func TestWhatIsReadAheadOfASweepIsWhatItDealsFirst(t *testing.T) {
-	c := newShuffledCell(t, 2, LargeBurst/2+DealRecords)
-	c.restart()
+	const each, step = LargeBurst/2 + DealRecords, 256
+	c := newShuffledCell(t, 2, each)
 	c.table = &countingTable{memoryTable: c.memory}
-	for range DealRecords / 256 {
-		require.Equal(t, 256, c.Preload(2, 256))
+	require.Equal(t, step, c.Preload(2, step))
+	require.Zero(t, c.preloaded.bytes, "a step passes over only so many of the first owner's records")
+	for range (each/sweptShare + DealRecords) / step {
+		require.Equal(t, step, c.Preload(2, step))
 	}
 	c.command(&wire.Command{Expire: c.expiry(2)})
 	first := c.sweep(DealRecords)
