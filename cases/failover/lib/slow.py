@@ -1,13 +1,31 @@
 """Slow disks and narrow links for the fleet of wan.py."""
+import functools
 from typing import Callable
 
+import wan
 from wan import *
-from launcher import slow_syncs
+
+
+@functools.cache
+def brake() -> str:
+    sh(f"cc -pthread -o {DIR}/brake {os.path.dirname(os.path.realpath(__file__))}/brake.c")
+    return f"{DIR}/brake"
+
+
+class Fleet(wan.Fleet):
+    """Its nodes' disks can be slowed."""
+
+    def wrap(self, site: str) -> list[str]:
+        return [brake(), f"{DIR}/{site}.brake"]
 
 
 def slow_disk(f: Fleet, site: str, seconds: float) -> sp.Popen:
-    """Every synced write of the node takes so much longer."""
-    return sp.Popen([*slow_syncs(seconds), "-p", str(f.nodes[site].pid)], stderr=sp.DEVNULL)
+    """Every synced write of the node takes so much longer, for as long as the returned process runs. It ends with the node."""
+    node = f.nodes[site]
+    need(brake() in node.args, "the node has no brake")
+    disk = spawn([*f.wrap(site), f"inject={int(seconds * 1e6)}"])
+    threading.Thread(target=lambda: (node.wait(), disk.kill()), daemon=True).start()
+    return disk
 
 
 def narrow(f: Fleet, site: str, mbit: float, inward: bool = False, queue_ms: int = 100) -> None:
