@@ -68,6 +68,8 @@ type scriptedNode struct {
 	blockedCells       []uint64
 	lastRenewal        *kestrelv1.RenewRequest
 	renewals, openings int
+	// Every other renewal is read so much later.
+	jitter time.Duration
 	// trials counts the reads, and the renewals outside a stream.
 	trials    int
 	lastAlone *kestrelv1.RenewRequest
@@ -222,6 +224,9 @@ func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) err
 			if err != nil {
 				return
 			}
+			var jitter time.Duration
+			n.locked(func() { jitter = n.jitter })
+			time.Sleep(time.Duration(renewal.Sequence%2) * jitter)
 			n.locked(func() {
 				n.renewed, n.nodeWorks, n.stalled = renewal.Sequence, renewal.NodeWorks, renewal.Stalled
 				n.lastRenewal, n.renewals = renewal, n.renewals+1

@@ -98,13 +98,20 @@ func TestAConnectionThatTimesOutWithinAGraceStillShowsAStall(t *testing.T) {
 	})
 }
 
-func TestAGraceHidesNoGrantThatWasSentAndDoesNotArrive(t *testing.T) {
+func TestAGraceHidesNoGrantThatWasSentAndDoesNotArrive(t *testing.T) { missGrantInGrace(t, 0) }
+
+// The session renews half as often in a grace. That must not make a node that is a little late pass for one that stalls.
+func TestARenewalThatWasLeftOutBuysNoSecondProbe(t *testing.T) {
+	missGrantInGrace(t, 100*time.Millisecond)
+}
+
+func missGrantInGrace(t *testing.T, jitter time.Duration) {
 	var hole atomic.Bool
 	playThrough(t, client.Controller{}, []string{"a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
 		conn, err := dial(ctx, addr)
 		return &deafConn{Conn: conn, hole: &hole}, err
 	}, func(s *scene) {
-		s.a.locked(func() { s.a.grace = 2 * time.Second })
+		s.a.locked(func() { s.a.grace, s.a.jitter = 2*time.Second, jitter })
 		time.Sleep(time.Second)
 		hole.Store(true)
 		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Sent: 1})

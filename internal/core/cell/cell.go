@@ -34,6 +34,7 @@ type Cell struct {
 func New(config replica.Config, now time.Duration) (*Cell, error) {
 	// The replica may apply entries as it starts, and the register must hear of them.
 	c := &Cell{now: now, permits: permits{register: permit.NewRegister(now), ending: map[lease.SessionID]time.Duration{}}}
+	c.checks.waitersAt = map[lease.SessionID]time.Duration{}
 	c.state = lease.NewTimed(timer{c.register, c})
 	c.state.Cell = uint64(config.Group)
 	c.state.RegionOf = func(site string) string { return config.Geography.RegionOf(site) }

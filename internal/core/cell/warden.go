@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"cmp"
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
@@ -18,9 +17,7 @@ type warden struct {
 	recalling        bool
 	dealAt, recallAt time.Duration
 	recallPace       recallPace
-	// checksDue has when the heirs of each owner that is cut off are next to be checked, and checkAt when to look for more.
-	checksDue map[lease.SessionID]time.Duration
-	checkAt   time.Duration
+	checks           checks
 	// placedAt is when no record last waited for an heir.
 	placedAt time.Duration
 	pace     pace
@@ -30,6 +27,8 @@ type warden struct {
 
 // judge proposes whatever is due, and reports whether anything was.
 func (c *Cell) judge() bool {
+	// An expiry would leave nobody waiting for its owner, so this goes ahead of any.
+	checked := c.checkWaiters()
 	command, held := c.dueExpiries()
 	deals := c.addDeal(command, held)
 	if !c.recalling && c.now >= c.recallAt {
@@ -42,7 +41,7 @@ func (c *Cell) judge() bool {
 		command.LastHeirs = c.register.NarrowSessions()
 	}
 	if command.Deal == nil && len(command.Expire)+len(command.Recalls)+len(command.CheckHeirsOf) == 0 {
-		return false
+		return checked
 	}
 	c.submit(command)
 	c.repeatDeal(command.Deal, deals-1)
@@ -111,40 +110,4 @@ func (c *Cell) expiryNear() bool {
 		return !near
 	})
 	return near
-}
-
-// sitesWithCutOwners finds where an owner renews and gets nothing else through. A standby there may well share
-// that fault, and nothing would show it before a grant had failed to reach it.
-func (c *Cell) sitesWithCutOwners() map[string]bool {
-	sites := map[string]bool{}
-	for _, owner := range c.cutOwners() {
-		sites[owner.Site] = true
-	}
-	return sites
-}
-
-func (c *Cell) cutOwners() (owners []lease.Session) {
-	c.suspectOwners(func(session lease.Session) bool {
-		if c.register.Blocked(session.ID) {
-			owners = append(owners, session)
-		}
-		return true
-	})
-	return owners
-}
-
-// heirsToCheck names the owners whose checks are due. In a starved cell many seem so, and checks would add to the load.
-func (c *Cell) heirsToCheck() (owners []uint64) {
-	if c.now < c.checkAt || c.Starved {
-		return nil
-	}
-	c.checkAt = c.now + replica.TickPeriod/2
-	due := map[lease.SessionID]time.Duration{}
-	for _, owner := range c.cutOwners() {
-		if due[owner.ID] = cmp.Or(c.checksDue[owner.ID], c.now+checkAfter); due[owner.ID] <= c.now {
-			owners, due[owner.ID], c.checkAt = append(owners, uint64(owner.ID)), c.now+checkLasts, c.now+checkPause
-		}
-	}
-	c.checksDue = due
-	return owners
 }

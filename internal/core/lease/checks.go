@@ -44,6 +44,31 @@ type estate struct {
 
 func (r *record) grantBytes() int { return len(r.key) + int(r.size) }
 
+// WorthCheckingWaiters reports whether several sessions wait for large records of an owner, and a check would cost none of them a lease.
+func (s *State) WorthCheckingWaiters(id SessionID) bool {
+	owner := s.sessions[id]
+	if owner == nil {
+		return false
+	}
+	bytes := map[*session]int{}
+	owner.records.Ascend(func(r *record) bool {
+		for _, w := range r.queue {
+			bytes[w.session] += r.grantBytes()
+		}
+		return true
+	})
+	checked := 0
+	for c, awaited := range bytes {
+		if c.held > 0 {
+			return false
+		}
+		if awaited >= leastCheckBytes {
+			checked++
+		}
+	}
+	return checked > 1
+}
+
 func (s *State) checkHeirs(ids, last []uint64) {
 	if len(ids) == 0 {
 		return

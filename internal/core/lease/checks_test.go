@@ -47,3 +47,17 @@ func TestOnlyThoseWhoCouldFollowACutOwnerAreSentAPageAsLargeAsItsGrants(t *testi
 		require.Equal(t, map[uint64]int{waiter: 1007, standby: 1014}, padded)
 	}
 }
+
+func TestAMissingOwnersWaitersAreCheckedOnlyIfSeveralWaitAndNoneCouldLoseALease(t *testing.T) {
+	const owner, first, second, small = 1, 2, 3, 4
+	c := newCell(t)
+	c.ok(write(&wire.Mutation{Key: "h/large", Fence: c.take(owner, "h/large"), Value: make([]byte, 1000)}))
+	c.take(owner, "h/small")
+	c.all(acquire(first, "h/large"), acquire(small, "h/small"))
+	require.False(t, c.WorthCheckingWaiters(owner))
+	c.all(acquire(second, "h/large"))
+	require.True(t, c.WorthCheckingWaiters(owner))
+	require.False(t, c.WorthCheckingWaiters(99))
+	c.take(second, "h/own")
+	require.False(t, c.WorthCheckingWaiters(owner))
+}

@@ -21,5 +21,5 @@ func TestAFifthOfPacketsLostStillEndsManyOwners(t *testing.T) {
 // That is right for one whose touches only wait, and nothing tells the two apart.
 func TestASwampedCellStillWaitsForAnOwnerThatNobodyMisses(t *testing.T) {
 	require.Equal(t, lastTouch+touchEvery+longestExcuse, strainedCell{swamped: true, late: 8}.endsFirstAt(t))
-	require.Equal(t, lastTouch+touchEvery+longestExcuse, strainedCell{swamped: true, starvedNodes: 10}.endsFirstAt(t))
+	require.Equal(t, lastTouch+touchEvery+longestExcuse, strainedCell{swamped: true, starvedNodes: 10, late: 4}.endsFirstAt(t))
 }

@@ -11,6 +11,7 @@ import (
 //
 // A cell blames no session for time in which it could not commit. All patience for load comes out of one budget, the
 // session's permit, unless the session shows that it is alive and reachable. Promise 3 then owes nobody a grant.
+// The expiry's own commit comes out of that budget first.
 
 // mayBlame reports whether a session's silence is its own fault.
 func (r *Register) mayBlame(e *entry, withdrawn bool, commitTime time.Duration) bool {
@@ -19,6 +20,7 @@ func (r *Register) mayBlame(e *entry, withdrawn bool, commitTime time.Duration) 
 	}
 	spent := r.now >= r.budgetEnds(e)
 	hadItsChance := withdrawn && r.servedThroughWithdrawal(e, commitTime) || (!withdrawn || spent) && r.servedWhileDue(e)
+	hadItsChance = hadItsChance || spent && r.withdrawalIsTooLate(e)
 	if !spent {
 		return hadItsChance && !e.contested(r.now) && !r.mayHoldTouchOf(e)
 	}
@@ -34,7 +36,19 @@ func (r *Register) budgetEnds(e *entry) time.Duration {
 	} else if r.awaitsReturnOf(e) {
 		ends = max(ends, r.returnedAt+permitTime)
 	}
-	return ends - limits.MostEmbargo
+	return ends - r.early
+}
+
+// forSlowDisks is how much sooner than on sound disks an expiry must be proposed.
+func (r *Register) forSlowDisks() time.Duration { return r.early - limits.MostEmbargo }
+
+// withdrawalIsTooLate reports whether two sponsors' warnings must do for their withdrawals. With a TTL of 10 s they warn after 1 s,
+// and withdraw after 10. An expiry that waited for that, or for a new leader's 4 s of service, would take slow disks past 15 s.
+func (r *Register) withdrawalIsTooLate(e *entry) bool {
+	if r.forSlowDisks() == 0 || r.Dark == nil {
+		return false
+	}
+	return r.now-touchEvery >= e.missedSince(r.now) && r.Dark(e.id)
 }
 
 // awaitsReturnOf reports whether a starved cell has given the session no permit since its own return. The controller may
@@ -73,22 +87,27 @@ func (r *Register) mayHoldTouchOf(e *entry) bool {
 // holdsTouchOf reports whether the fault is shown to be the fleet's load. The cell is starved, and either the session's node
 // is so like most others, or several nodes that lose no packets have lately been late.
 func (r *Register) holdsTouchOf(e *entry) bool {
-	shared := e.starved && 2*r.timelyStarved >= r.timely || r.now-r.crowdLateAt < permitTime
+	shared := e.starved && 2*r.timelyStarved >= r.timely || r.crowdWasLate()
 	return r.Starved && shared && r.showsLife(e) && r.now-min(e.dueAt, e.excusedSince) < longestExcuse
 }
+
+func (r *Register) crowdWasLate() bool { return r.now-r.crowdLateAt < permitTime }
 
 // burstHoldsTouchOf reports whether the session's touch likely waits behind a burst: its sponsors hear it, and several other nodes'
 // are late too. A cell need not be short of processor time for that. It waits only the 3 s that promise 3 leaves after a permit.
 func (r *Register) burstHoldsTouchOf(e *entry) bool {
 	shared := r.Bursting && r.now-r.crowdLateAt < touchEvery
-	return shared && e.seen && e.unsoundSince(r.now) == Never && r.now < e.aliveAt+permitTime+touchEvery
+	return shared && e.seen && e.unsoundSince(r.now) == Never && r.now < e.aliveAt+permitTime+touchEvery-r.forSlowDisks()
 }
 
 // showsLife needs a session that has reached the cell since this replica began to serve. It must have sent a touch
-// within a permit's time. On a full machine it is enough that its sponsors have not missed it for 3 s.
+// within a permit's time. On a full machine that delays touches, it is enough that its sponsors have not missed it for 3 s.
+// They hear a node that has lost only TCP for good, so that says nothing while the others' touches come in time.
 func (r *Register) showsLife(e *entry) bool {
-	heard := r.now-e.aliveAt < permitTime || r.Swamped && r.now-touchEvery < e.unsoundSince(r.now)
-	return e.seen && heard
+	touched := r.now-e.aliveAt < permitTime-r.forSlowDisks()
+	mayWait := r.Swamped && (r.DelaysTouches() || r.crowdWasLate())
+	heard := r.now-touchEvery < e.unsoundSince(r.now)
+	return e.seen && (touched || mayWait && heard)
 }
 
 // DelaysTouches reports whether a touch that is missing may only be waiting: most are missing, or in the last 10 s one has

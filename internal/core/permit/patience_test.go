@@ -26,6 +26,10 @@ type strainedCell struct {
 	starvedNodes int
 	// Unless these are zero, two of its sponsors withdraw, and take that back.
 	withdrawnAt, retractedAt time.Duration
+	// Unless this is zero, its node then says that a touch is on its way.
+	contestedAt time.Duration
+	// commitTime is how long its disks may take over an expiry.
+	commitTime time.Duration
 }
 
 const lastTouch = 9 * time.Second
@@ -34,7 +38,7 @@ func (c strainedCell) touches(id lease.SessionID, now time.Duration) bool {
 	switch {
 	case now%touchEvery != 0, id == 1 && c.untouched:
 		return false
-	case id == 10 && 0 < now && now < lastTouch:
+	case id == 10 && c.commitTime == 0 && 0 < now && now < lastTouch:
 		// The cell has seen a touch come late.
 		return false
 	}
@@ -69,7 +73,10 @@ func (c strainedCell) endsFirstAt(t *testing.T) time.Duration {
 				r.Hear(&wire.Withdrawal{Sessions: []uint64{1}, Supports: []uint64{uint64(support) + 1}, LeftUs: []uint32{0}, Retracted: at == c.retractedAt})
 			}
 		}
-		verdicts, _ := r.Judge(0)
+		if now > 0 && now == c.contestedAt {
+			r.Contest(&wire.Touch{Sessions: []*wire.Touch_Session{{Session: 1, LastsMs: 4000, Contests: true}}})
+		}
+		verdicts, _ := r.Judge(c.commitTime)
 		for _, verdict := range verdicts {
 			require.LessOrEqual(t, int(verdict.Session), 1+c.late)
 		}
@@ -106,10 +113,25 @@ func TestPatienceEndsWithThePermitUnlessASessionShowsLife(t *testing.T) {
 		"unless its sponsors miss it":                          {strainedCell{starved: true, untouched: true, withdrawnAt: 2 * time.Second}, settleTime},
 		"a swamped cell spares no sessions that lose packets":  {strainedCell{swamped: true, late: 8, lossy: true}, permitEnds},
 		"nor one whose node alone is starved":                  {strainedCell{swamped: true, starvedNodes: 1}, permitEnds},
+		"nor one of a starved fleet whose others are in time":  {strainedCell{swamped: true, starvedNodes: 10}, permitEnds},
 		"nor one that it has never heard":                      {strainedCell{swamped: true, late: 8, untouched: true}, permitTime - period},
 		"nor one that its sponsors have missed for 3 s":        {strainedCell{swamped: true, late: 8, unnamed: true, withdrawnAt: permitEnds}, permitEnds + touchEvery},
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, c.endsAt, c.endsFirstAt(t)) })
+	}
+}
+
+// The slow commit of an expiry is part of the failover, whatever else the cell would wait for.
+func TestPatienceLeavesSlowDisksTimeForTheExpiry(t *testing.T) {
+	const commitTime, bound, margin = 6 * time.Second, 15 * time.Second, 1500 * time.Millisecond
+	for name, c := range map[string]strainedCell{
+		"a sound cell":                      {},
+		"one in a starved fleet":            {starved: true, starvedNodes: 10},
+		"one on a full machine":             {swamped: true, starvedNodes: 10},
+		"one that awaits a contested touch": {contestedAt: lastTouch + 6*time.Second},
+	} {
+		c.commitTime = commitTime
+		require.LessOrEqual(t, c.endsFirstAt(t)+commitTime-lastTouch, bound-margin, name)
 	}
 }
 

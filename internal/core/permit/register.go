@@ -39,6 +39,8 @@ type Register struct {
 	late, timely, timelyStarved int
 	// lateAfter is how long a touch may be overdue. A replica sees none until it is applied, which takes slow disks longer.
 	lateAfter time.Duration
+	// early is how long before the end of a belief its expiry must be proposed, to be saved in time. It comes out of all patience.
+	early time.Duration
 	// saves has, oldest first, when the recent entries with touches were logged.
 	saves []save
 	// served adds up the time for which the cell has been serving.
@@ -137,7 +139,7 @@ func NewRegister(now time.Duration) *Register {
 	return &Register{
 		entries: map[lease.SessionID]*entry{}, departed: map[lease.SessionID]*departure{}, unsureUntil: longAgo,
 		now: now, servedAt: now, resumedAt: longAgo, inTouchAt: now, away: true,
-		outOfTouchAt: longAgo, lateTouchAt: longAgo, crowdLateAt: longAgo, lateAfter: 2 * touchGap,
+		outOfTouchAt: longAgo, lateTouchAt: longAgo, crowdLateAt: longAgo, lateAfter: 2 * touchGap, early: limits.MostEmbargo,
 	}
 }
 
@@ -384,19 +386,19 @@ func (r *Register) Judge(commitTime time.Duration) (verdicts []Verdict, next tim
 	next = Never
 	r.lateAfter = max(2*touchGap, commitTime)
 	r.judgeSelf()
-	early := min(max(commitTime-touchEvery, limits.MostEmbargo), LongestHold)
+	r.early = min(max(commitTime-touchEvery, limits.MostEmbargo), LongestHold)
 	for _, e := range r.order {
 		if r.now >= e.dueAt && e.servedWhenDue == Never {
 			e.servedWhenDue = r.service.by(e.dueAt, r.served)
 		}
 		// A touch is due at least settleTime before its permit ends, so most permits need not be read.
-		if at := e.dueAt + settleTime - early; len(e.notices) == 0 && r.now < min(e.dueAt, at) {
+		if at := e.dueAt + settleTime - r.early; len(e.notices) == 0 && r.now < min(e.dueAt, at) {
 			next = min(next, at)
 			continue
 		}
 		verdict := Verdict{Session: e.id}
 		verdict.BeliefEnds, verdict.Withdrawn = e.beliefEnds(nil)
-		if at := e.judgeAt(verdict.BeliefEnds, early); r.now < at {
+		if at := e.judgeAt(verdict.BeliefEnds, r.early); r.now < at {
 			next = min(next, at)
 		} else if r.mayBlame(e, verdict.Withdrawn, commitTime) {
 			verdict.SaidToEnd = verdict.BeliefEnds

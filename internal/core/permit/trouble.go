@@ -44,13 +44,18 @@ func (h *Holder) Overdue(now time.Duration, id uint64) (cells []group.ID) {
 	return cells
 }
 
-// Grace is how much more silence than its TTL a session's sponsors have been asked to allow.
+// Grace is how much more silence than its TTL a session's sponsors have been asked to allow. One whose TTL covers
+// a pressed node's stalls is still told of the period that lets it renew half as often.
 func (h *Holder) Grace(now time.Duration, id uint64) time.Duration {
 	s := h.session(id)
 	if s == nil {
 		return 0
 	}
-	return max(s.patienceAt(now)-s.ttl, 0)
+	patience := s.patienceAt(now)
+	if s.pressed > 0 {
+		patience = max(patience, min(s.ttl+period, mostPatience))
+	}
+	return max(patience-s.ttl, 0)
 }
 
 // TimeLeft is how long a session on a lossy way has to show that it works, or else zero. It may be negative.

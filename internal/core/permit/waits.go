@@ -3,12 +3,14 @@ package permit
 import (
 	"slices"
 	"time"
+
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // A pressed node asks for patience before it is late, and not after: a stall holds up the very renewal that would ask.
 //
 // Its machine has little time to spare, so any new work stretches every wait on it. If something has waited for 0.2 s, in
-// the node, on its way from a controller or on the way to the sponsors and back, all its sessions ask for 1.6 s more than their TTL.
+// the node, on its way from a controller or on the way to the sponsors and back, all its sessions ask for 1.6 s more than the default TTL.
 // A node that is pressed and punctual asks for one period more. One that is not pressed asks only for what a session's own gaps have earned.
 
 // waits is what a node expects of the near future.
@@ -91,13 +93,15 @@ func (h *Holder) Waited(now time.Duration) bool { return h.waits.recent(now) > 0
 // patienceAt is the silence that the session's sponsors are asked to allow, or zero for its TTL.
 func (s *session) patienceAt(now time.Duration) time.Duration { return max(s.pressed, s.earnedAt(now)) }
 
-// patienceFor is what the node asks for a session with some TTL, or zero for nothing more.
+// patienceFor is the silence that the node asks for on behalf of a session with some TTL, or zero.
+// A stall is no longer for a long TTL. One that covers it gets no more time, and its sponsors only warn later.
 func (w *waits) patienceFor(now, ttl time.Duration) time.Duration {
+	usual := min(ttl, limits.DefaultTTL)
 	switch {
 	case now < w.pressedUntil:
-		return min(ttl+max(period, crowdFactor*max(w.recent(now), w.expected)), mostPatience)
+		return min(usual+max(period, crowdFactor*max(w.recent(now), w.expected)), mostPatience)
 	case now < w.sharedUntil:
-		return min(ttl+period, mostPatience)
+		return usual + period
 	}
 	return 0
 }

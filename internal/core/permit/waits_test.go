@@ -27,6 +27,17 @@ func TestASessionThatOpensAtAPressedNodeAsksForPatienceAtOnce(t *testing.T) {
 	require.Zero(t, h.Grace(time.Second+touchEvery, 7))
 }
 
+func TestALongTTLThatCoversAPressedNodesStallsGetsNoMoreTime(t *testing.T) {
+	const ttl = 4 * time.Second
+	h := NewHolder(nil, nil, rand.New(rand.NewPCG(1, 2)))
+	h.ExpectWaits(time.Second, 250*time.Millisecond, 0)
+	h.ShareLateness(time.Second)
+	h.Open(time.Second, 7, ttl, "site")
+	h.Renew(time.Second, 7, 1, Blockage{})
+	require.Equal(t, 3700*time.Millisecond, h.session(7).patienceAt(time.Second))
+	require.Equal(t, period, h.Grace(time.Second, 7))
+}
+
 func TestARenewalThatWaitedOnItsWayFromTheControllerCounts(t *testing.T) {
 	var w waits
 	first := newRenewal(time.Second, 1, time.Hour)

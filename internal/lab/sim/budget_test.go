@@ -74,6 +74,47 @@ func TestOnSlowDisksAndBusyMachinesACutOwnerGoesInFourSyncs(t *testing.T) {
 	require.Less(t, slowest, grantWithin)
 }
 
+// After the election a withdrawal is too late for a long TTL, and so are 4 s of the new leader's service.
+func TestWithOneSlowDiskLeftInTheMajorityALongTTLLeavesAMargin(t *testing.T) {
+	late := 0
+	slowest := slowestOf(t, threeRegions(), 40, func(s scene) time.Duration {
+		s.owner("A2", limits.MaximumTTL)
+		waiter := s.waiter("B2")
+		s.byName["C1"].syncDelay = 2500 * time.Millisecond
+		s.runFor(s.between(6*time.Second, 9*time.Second))
+		s.network.split(s.region(0), s.except(s.region(0)...))
+		took := s.await(time.Minute, "the grant", func() bool { return waiter.holding(key) != nil })
+		if took > 13*time.Second {
+			late++
+		}
+		return took
+	})
+	require.Less(t, slowest, grantWithin)
+	require.LessOrEqual(t, late, 2, "only the slowest of elections uses the margin")
+}
+
+// Waiters that no grant would reach then fail together, and within the owner's own TTL.
+func TestTheWaitersOfAMissingOwnerAreCheckedOnceAndAheadOfItsExpiry(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		owner, held := s.owner("A2", 5*time.Second)
+		large := &wire.Mutation{Key: key, Fence: held.fence, Value: make([]byte, 4<<10)}
+		require.Equal(t, wire.Code_OK, s.outcome(func() *operation { return owner.put(large, identity) }))
+		first, second := s.waiter("B2"), s.waiter("C2")
+		s.runFor(3 * time.Second)
+		require.Zero(t, s.checks())
+		owner.die()
+		s.runFor(2 * time.Second)
+		require.Equal(t, 1, s.checks())
+		s.await(5*time.Second, "a waiter's turn", func() bool { return first.holds(key) || second.holds(key) })
+		require.Equal(t, 1, s.checks())
+	})
+}
+
+// checks counts the entries that have heirs checked.
+func (s scene) checks() int {
+	return len(s.proposals(func(command *wire.Command) bool { return len(command.CheckHeirsOf) > 0 }))
+}
+
 // The blip swallows the withdrawals, or has the voters ignore them.
 func TestABlipAfterADeathDoesNotCostAWholePermit(t *testing.T) {
 	slowest := slowestOf(t, threeRegions(), 20, func(s scene) time.Duration {

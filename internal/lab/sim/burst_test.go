@@ -45,12 +45,17 @@ func TestAWeakenedCellDealsToItsVotersSitesLast(t *testing.T) {
 }
 
 // expiries lists the entries that end sessions.
-func (s scene) expiries() (proposals []*wire.Proposal) {
+func (s scene) expiries() []*wire.Proposal {
+	return s.proposals(func(command *wire.Command) bool { return len(command.Expire) > 0 })
+}
+
+// proposals lists the entries whose commands match.
+func (s scene) proposals(match func(*wire.Command) bool) (proposals []*wire.Proposal) {
 	for _, p := range s.cell.pages[2:] {
 		if p.entry.GetType() != raftpb.EntryNormal {
 			continue
 		}
-		if proposal := decode[wire.Proposal](p.entry.Data); len(decode[wire.Command](proposal.Command).Expire) > 0 {
+		if proposal := decode[wire.Proposal](p.entry.Data); match(decode[wire.Command](proposal.Command)) {
 			proposals = append(proposals, proposal)
 		}
 	}

@@ -222,7 +222,7 @@ func (d *disk) sync(q *diskQueue) {
 	if s.w.steadySyncs {
 		took = s.w.syncTime
 	}
-	s.w.after(took, finish)
+	s.w.after(took+s.syncDelay, finish)
 }
 
 // crash loses what was not synced. A batch that was being synced may survive, without its mark.

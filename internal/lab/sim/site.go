@@ -40,6 +40,8 @@ type site struct {
 	lateness time.Duration
 	// seemsStarved has it find that it is short of processor time, whatever it gets.
 	seemsStarved bool
+	// syncDelay makes each of its syncs so much longer.
+	syncDelay time.Duration
 	// pagesBackUp has its connections for requests seem full.
 	pagesBackUp bool
 	// sponsorless loses all that it sends to sponsors, and as one.
