@@ -232,6 +232,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Commands that are interrupted](interrupted-commands.md): kills and full disks.
 - [Are the checks as strict as the promises?](checks-of-0.7.0.md): the same for 0.7.0, and how near the cases come to their limits.
 - [The cases under crowding](cases-under-crowding.md): six causes of failures now and then, and the thinnest margins.
+- [Failovers under withheld time](failovers-under-withheld-time.md): an injector that starved nodes, and six places where patience added up.
 - [What the code assumes of its libraries, and what overload showed](library-assumptions.md): raft, Pebble and gRPC.
 - [Twins of the cases that only drop or delay packets](twins-of-cases.md): 24 cases of `failover` on virtual time, the bug that each catches, and three that caught none.
 - [A CI that is shorter, and hides less](shorter-ci.md): what may overlap, and four ways in which a failure could pass.
