@@ -52,3 +52,11 @@ The host's load varied, so the runs of cases prove little by themselves. Each ro
 - After an election on slow disks, a waiter's own permit may be stale. It then has its grant, but can act only a sync or two later: after up to 16.6 s in the simulator, with syncs of 2.5 s.
 - `leaders-death-excuses-cut-owner` still takes 3.6 s to find a stall and then a TTL of 10 s. The TTL is belief, so only a quicker probe could gain, and that would move sessions in blips.
 - One late touch of any session makes a swamped cell wait again for 10 s.
+
+With a spinner of 45% beside 30 to 50% withheld, and six cases on eight cores, the two cases above took 9.1 to 12.6 s in four runs. Eight other cases ran once each, and these came nearest:
+
+| Case | Result | Why |
+|---|---|---|
+| `long-ttl-hardly-hears` | **Failed,** at 20.8 s | The lossy region's leader was replaced only after 13 s. By reading, a starved leader never calls itself lossy, and each heartbeat that passes renews its 4 s of patience |
+| `narrow-leader-stops-cell` | **Failed,** by a write of 2.9 s where 2 are allowed | The leader gave way after about 15 s. By reading, it stays while its neighbours are as short of time |
+| `leaders-death-excuses-cut-owner` | 14.8 s | The new leader ended the first owner 1 s after its belief |
