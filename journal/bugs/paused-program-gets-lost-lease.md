@@ -16,7 +16,7 @@ A lease that is held as it arrives waits for nothing.
 
 A withdrawal did nothing once its lease was lost, which would have left the record in the caller's pool. So the sidecar now remembers lost leases for 200 signs of life, and `Lease.Withdraw` cancels their acquires too.
 
-Three scripted tests in each language and `TestProtocol/withdraw-lost` failed before. Our first version only delayed the answer. It would have shown `granted` to a caller whose acquire then failed, which the audit forbids.
+Three scripted tests in each language and `TestProtocol/withdraw-lost` failed before. `failed-acquires` with seed 10302 now holds, in one run with three such pauses. Our first design only delayed the answer. It would have shown `granted` to a caller whose acquire then failed, which the audit forbids.
 Java's second try also renumbered a request that its link had yet to forget, and one of the new tests hung on that.
 
 A pause just after the lease was first held can still cost it before the cell has heard, as in Go. So can one with a library of 0.7.0.
