@@ -100,6 +100,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [How many sites a cell stores](cell-size.md): small cells against large.
 - [Cells of five sites](cells-of-five.md): the default, upgraded fleets, waiting for rest, and what an aged fleet costs.
 - [Founding large cells, and splitting them by load, lost](cells-by-load.md): what five costs a thin fleet, and the last runs of the slice.
+- [CI on a host that withholds time](ci-on-a-busy-host.md): what failed there, and when the cases that need whole cores run.
 - [Where splitting ends](where-splitting-ends.md): a floor that keeps rounds full.
 - [Where the time goes](where-the-time-goes.md): 0.7.0 on 500 machines, beside its limit.
 - [Can every site have its own cell?](a-cell-for-each-site.md): what a cell costs.
