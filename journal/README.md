@@ -237,6 +237,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [What the code assumes of its libraries, and what overload showed](library-assumptions.md): raft, Pebble and gRPC.
 - [Twins of the cases that only drop or delay packets](twins-of-cases.md): 24 cases of `failover` on virtual time, the bug that each catches, and three that caught none.
 - [A CI that is shorter, and hides less](shorter-ci.md): what may overlap, and four ways in which a failure could pass.
+- [The README's tests on two cores](tests-on-two-cores.md): which packages outgrew ten minutes, and two kinds of test that failed when starved.
 - [A review of 0.7.0 before a redesign](review-of-0.7.0.md): a model-made review of the design, the checks and the manual.
 - [What the manual leaves out](shorter-manual.md): the mechanisms that were cut from it.
 
