@@ -28,7 +28,10 @@ Each figure is one run on four cores. The withheld share changed from second to 
 | Before | About half | 21.0, 28.7 s; 34.5, 42.9 s | 409,293; 1,303,964 |
 | All but the prefetching | 37% of the run | 14.1, 19.8 s | 0 |
 | All | Little: the programs got 3.3 cores | 4.7, 6.9 s | 0 |
+| All | None | 4.4, 7.1 s | 0 |
+| All | 35%, on purpose | 6.1, 9.5 s; 5.7, 8.4 s | 0 |
 | All | 38% in the burst | 7.7, 12.9 s | 0 |
+| All | 49% of the run | 9.5, **15.9 s** | 0 |
 | All | 52% in the burst | 10.8, **15.5 s** | 0 |
 
 The order of the deal alone, in one process, with 120,000 records that four owners had made in no order:
@@ -40,10 +43,24 @@ The order of the deal alone, in one process, with 120,000 records that four owne
 
 So a burst that is wholly read ahead pays about 0.7 µs a record. Cells of up to 32,768 records are dealt as before, and so are records with heirs near their owner.
 
+On nodes with ample memory nothing was gained, and **a small loss is not ruled out.** These are write gaps at p99 for 45,714 records, from builds that also differ in other changes.
+
+    kestrel drill region-dark --regions 3 --sites 4,8,2 --sites-per-cell 20 --round-trip 80ms --records 160000 --writes 800 --value-bytes 1300 --fault-for 6s --calm 5s
+
+| Host | Before, s | After, s |
+|---|---|---|
+| Quiet | 3.36, 3.10 | 3.37, 3.34 |
+| 40% withheld on purpose | 4.14 | 4.63 |
+| Up to half withheld, varying | 3.24, 3.19, 3.29, 4.36, 8.76, 6.72, 4.14, 3.13 | 3.15, 5.40, 4.20, 3.90, none, none, 4.49, 3.15 |
+
+We ended the two runs with no figure after 130 s, and had not kept their output. A run takes about 80 s when it has more than half of the processor time. All others passed.
+
 ## The floor
 
+On a quiet host everything uses 14.5 s of processor time, so four cores could do it in about 5.3 s with the timers. The cores are half idle: 5.7 MB of credit and commits of about 0.2 s allow 28,000 records a second.
+
 With 38% withheld, the cores were 11% idle, and everything on them used 25 s: about 5 s for each of three voters, 6 for the heirs' nodes, and the rest for the loads and the delay line.
-The burst is now bound by processor time, and misses the limit where about half of that is withheld.
+The burst is then bound by processor time, and misses the limit where about half of that is withheld.
 The voter that pushes most spends a quarter on reading values, a fifth on deals, and a seventh on checkpoints.
 
 ## Options for the path that has grown
@@ -65,4 +82,4 @@ The voter that pushes most spends a quarter on reading values, a fifth on deals,
 
 - A voter applies and pushes a mebibyte each in a cycle. One that is slow at pushing still falls behind in applying, and its leader's credit then shrinks.
 - A page that ends within a run leaves the rest to be read singly. That is a twentieth of a near voter's time.
-- First writes have half of the leader's share for writes, 5.7 MB here.
+- First writes have half of the leader's share for writes. More would save up to a second on a quiet host, and risk refusals of large values.
