@@ -59,4 +59,4 @@ With a spinner of 45% beside 30 to 50% withheld, and six cases on eight cores, t
 |---|---|---|
 | `long-ttl-hardly-hears` | **Failed,** at 20.8 s | The lossy region's leader was replaced only after 13 s. By reading, a starved leader never calls itself lossy, and each heartbeat that passes renews its 4 s of patience |
 | `narrow-leader-stops-cell` | **Failed,** by a write of 2.9 s where 2 are allowed | The leader gave way after about 15 s. By reading, it stays while its neighbours are as short of time |
-| `leaders-death-excuses-cut-owner` | 14.8 s | The new leader ended the first owner 1 s after its belief |
+| `leaders-death-excuses-cut-owner` | 14.8 s, and **15.2 s** in a later run | After an election the cell waited 1 s for a touch that follows a withdrawal. It no longer does for a session that has said that its writes are blocked, once it has served for 4 s of that. Two runs with only a spinner of 30% then took 13.8 and 14.0 s |

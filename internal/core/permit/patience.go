@@ -19,7 +19,9 @@ func (r *Register) mayBlame(e *entry, withdrawn bool, commitTime time.Duration) 
 		return false
 	}
 	spent := r.now >= r.budgetEnds(e)
-	hadItsChance := withdrawn && r.servedThroughWithdrawal(e, commitTime) || (!withdrawn || spent) && r.servedWhileDue(e)
+	// A withdrawal may have a touch on its heels, unless the session itself has said that its writes are blocked.
+	awaitsTouch := withdrawn && !spent && !r.Blocked(e.id)
+	hadItsChance := withdrawn && r.servedThroughWithdrawal(e, commitTime) || !awaitsTouch && r.servedWhileDue(e)
 	hadItsChance = hadItsChance || spent && r.withdrawalIsTooLate(e)
 	if !spent {
 		return hadItsChance && !e.contested(r.now) && !r.mayHoldTouchOf(e)

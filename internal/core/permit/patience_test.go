@@ -316,3 +316,27 @@ func TestContestsKeepASessionNoLongerThanItsPermit(t *testing.T) {
 	}
 	require.InDelta(t, permitEnds, s.now, float64(2*period))
 }
+
+// The session's writes are blocked from 0 s, its belief ends at 10 s, and the cell has an election just before.
+func TestAnElectionBuysNoTimeForASessionThatHasLongBeenBlocked(t *testing.T) {
+	const lapsesAt = 10*time.Second - period
+	r, session := NewRegister(0), lease.Session{ID: 1, TTL: limits.MaximumTTL, Attachment: 1}
+	r.Dark = func(lease.SessionID) bool { return false }
+	r.Copy(slices.Values([]lease.Session{session}))
+	r.Touch(session, &wire.Touch{Holder: 1}, &wire.Touch_Session{LastsMs: 11_000, Supports: []uint64{1, 2, 3}}, 0)
+	both := []uint64{1, 1}
+	for now := time.Duration(0); now <= lapsesAt; now += period {
+		r.SetTime(now, true, now != lapsesAt-time.Second)
+		switch now {
+		case time.Second:
+			r.Hear(&wire.Withdrawal{Sessions: both, Supports: []uint64{1, 2}, LeftUs: []uint32{9.5e6, 9.5e6}, Warning: true, Blocked: true})
+		case lapsesAt:
+			r.Hear(&wire.Withdrawal{Sessions: both, Supports: []uint64{1, 2}, LeftUs: []uint32{2e5, 2e5}})
+		}
+		if verdicts, _ := r.Judge(0); len(verdicts) > 0 {
+			require.Equal(t, lapsesAt, now)
+			return
+		}
+	}
+	require.Fail(t, "the session was kept")
+}
