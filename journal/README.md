@@ -80,6 +80,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 
 - [What a write costs](cpu-per-write.md): the first profiles.
 - [What the fixes of 0.7.0 cost](cost-of-0.7.0.md): three workloads in turn with 0.6.0.
+- [0.8.0 beside 0.7.0](cost-of-0.8.0.md): each workload in turn, what got worse, and where a dense failover's time goes.
 - [What the calm costs, and what starves](calm-cost.md): mostly what did not help.
 - [Writes on the leader's beat](write-beat.md): fewer wake-ups on a busy machine.
 - [The calm's packets and wake-ups](packets-of-the-calm.md): a count by kind, and an earlier beat for dense cells.
@@ -248,4 +249,5 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [Why MUSIC's design does not scale to this job](why-not-music.md): the closest prior system.
 - [Past runs](past-runs.md): the figures of 0.3.0 and before.
 - [Figures of 0.4.0 and 0.5.0](earlier-figures.md): those that the manual gave until 0.6.0.
+- [Figures of 0.6.0](figures-of-0.6.0.md): those that the manual gave until 0.8.0.
 - [The timings of 0.6.0](release-timings.md): every run of the release's last measurement, beside 0.5.0 and etcd.

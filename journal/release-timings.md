@@ -1,7 +1,7 @@
 # The timings of 0.6.0
 
 Every run of the release's last measurement, on 32-core AMD EPYC virtual machines that ran nothing else. 0.5.0 is `6d0dab86`.
-[Performance](../docs/performance.md#workloads) has the commands. Times are seconds unless marked, and a verdict goes by the median of three.
+[The figures of 0.6.0](figures-of-0.6.0.md#workloads) have the commands. Times are seconds unless marked, and a verdict goes by the median of three.
 
 ## The reference
 

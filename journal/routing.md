@@ -34,9 +34,26 @@ The lag runs from an heir's grant until a router names it, for 50 of those recor
 A negative lag says that the routers were ahead of the heirs, which had 333,000 grants to take in. A router takes 35 to 56 bytes for each record, and answers in 0.3 to 0.6 µs.
 
 **The aim of one round trip holds only while the cores are free.** Both large runs deliver 3.3 million changes, and the hundred routers had theirs 4.5 s after the grants: about 4 µs for each, if that filled the three cores.
-A million records with a hundred routers was not run, since loading them would take over four minutes here and the failover a minute more.
 
 Naming the owner once for each run of its grants cut an event from 61 bytes to 33 between cell and node. The two runs of a million differ by that and by other changes, and are too few to show a gain in time.
+
+## A million records and a hundred routers
+
+    RECORDS=1000000 ROUTERS=100 cases/pools/routers-follow-failover bin/kestrel
+
+One run of `ec8df706`, on 32 cores that ran nothing else. It passed. The case loads two routers at a time at each of two sites, and a first try had not loaded them all after 237 s. So this run's `member.go` loaded all at once.
+
+| Measure | Result |
+|---|---|
+| Loading all routers | 105 s, or 950,000 entries a second |
+| The nodes' time for that | 339 core-seconds, or 3.4 µs an entry. Their memory did not grow |
+| A router's memory | 55 MB |
+| A lookup | 0.42 µs |
+| All 333,000 records inherited after | 3.8 s. The nodes had then grown from 3.3 to 6.7 GB |
+| From a grant until a router names the heir | **14.4 s at the median, and 19.1 s at p99** |
+
+**We had blamed the three cores, and that was wrong.** This run used 6.5 of its 32 on average, and delivered 1.7 million changes a second, where three cores had delivered 0.7.
+So some step is serial. We suspect the cell, which answers each router's feed separately. It was not profiled.
 
 ## What is left
 

@@ -58,7 +58,7 @@ The last row compares nothing. The owners were 3 to 4 s old, and a session's fir
 
 ## Checked again, after liveness had changed
 
-A model that had written none of this checked it, on three cores of a busy machine. [The manual](../docs/performance.md#python-and-java) has the figures.
+A model that had written none of this checked it, on three cores of a busy machine. [Another page](figures-of-0.6.0.md#python-and-java) has the figures.
 
 | Check | Result |
 |---|---|

@@ -33,7 +33,7 @@ Cells are the range of the four floods' p99 over the calm's, and of the writes s
 | And eight frames a window | 1.6 to 2.0; 10,400 to 11,400 | |
 | **And checkpoints that yield** (`62f82ce` yields less often) | | 1.8 to 2.4 and 1.4 to 1.7; 56 to 83 |
 
-The [figures](../docs/performance.md#overload) of the chosen build, with floods of 8 s, are worse than its rows here: we had picked it on lucky runs.
+The [figures](figures-of-0.6.0.md#overload) of the chosen build, with floods of 8 s, are worse than its rows here: we had picked it on lucky runs.
 
 - **Doubling overshoots.** The leader sees a window's effect two round trips later, by when it has doubled twice. The first flood stayed at 3 to 4.7 until the doubling went.
 - **The row without doubling looked best, and was wrong twice.** On whole cores it took 6 s to reach full speed. With 1% loss and 3,000 writes of 4 KiB a second, it took loss for a queue, and other records
