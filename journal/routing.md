@@ -41,7 +41,7 @@ Naming the owner once for each run of its grants cut an event from 61 bytes to 3
 
     RECORDS=1000000 ROUTERS=100 cases/pools/routers-follow-failover bin/kestrel
 
-One run of `ec8df706`, on 32 cores that ran nothing else. It passed. The case loads two routers at a time at each of two sites, and a first try had not loaded them all after 237 s. So this run's `member.go` loaded all at once.
+One run of `ec8df706`, on 32 cores that ran nothing else. It passed. The case used to load two routers at a time at each of two sites, and a first try had not loaded them all after 237 s. It now loads all at once, as it did for this run. At its default size that is the same.
 
 | Measure | Result |
 |---|---|

@@ -176,7 +176,7 @@ var commands = map[string]func(n []int) any{
 	"route": func(n []int) any {
 		before := heap()
 		routers = make([]*client.Router, n[0])
-		each(n[0], 2, func(i int) error {
+		each(n[0], n[0], func(i int) error {
 			routers[i] = must(must(client.Dial([]string{*addr})).Router(space.Prefix()))
 			return routers[i].Wait(ctx)
 		})
