@@ -231,6 +231,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [A review of the tests that 0.8.0 changed](tests-changed-in-0.8.0.md): a model-made review, and random logs played on both releases.
 - [A review of the witness and the twins of cases](review-of-the-witness-and-twins.md): a model-made review, one panic, and the seven twins that may stand in.
 - [A review of the brake on disks](review-of-slow-disks.md): a model-made review of the slow disks' new injector, and of one retry.
+- [The last review of 0.8.0](last-review-of-0.8.0.md): a model-made review of the last changes, their tests and CI.
 - [Commands that are interrupted](interrupted-commands.md): kills and full disks.
 - [Are the checks as strict as the promises?](checks-of-0.7.0.md): the same for 0.7.0, and how near the cases come to their limits.
 - [The cases under crowding](cases-under-crowding.md): six causes of failures now and then, and the thinnest margins.
