@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Exits 0 unless a hypervisor is withholding processor time. It shows only as idle cores wake, so this keeps waking some."""
+"""Exits 1 if a hypervisor is withholding processor time. That shows as cores wake, so this wakes some."""
 
 import os
 import sys
@@ -14,7 +14,8 @@ MOST_WITHHELD = 0.15
 def ticks(core: int) -> tuple[int, int]:
     """Return the ticks for which a core has worked, and those for which it was kept waiting."""
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    user, nice, system, _, _, irq, softirq, steal = next(map(int, r[1:9]) for r in rows if r[0] == f"cpu{core}")
+    row = next(row for row in rows if row[0] == f"cpu{core}")
+    user, nice, system, _, _, irq, softirq, steal = map(int, row[1:9])
     return user + nice + system + irq + softirq, steal
 
 

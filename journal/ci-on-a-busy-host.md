@@ -21,13 +21,14 @@ In a spell, `overload/burst-collapses-busy-heirs` had no verdict in four runs of
 | Option | Verdict |
 |---|---|
 | Skip them on such a host | Rejected. A test of real overload must stay in CI |
+| Have the kernel poll in place of halting idle cores | Not tried. It changes the machine, and takes time from the host's other guests |
 | Run a failed case again | Rejected. That hides faults |
 | Run three at once, to save ten minutes | Rejected. They are the least able to bear it |
 | **Run each once, in the first lull between steps, or else last** | Chosen. The probe looks only at the host, before the case begins |
 
 A host that has no lull in 80 minutes still fails CI.
 
-`density/repair-kills-small-nodes` now allows its set-up 240 s to create its records, where it allowed 90. Its load, its fault and its verdict are the same.
+We gave `density/repair-kills-small-nodes` 240 s for its set-up in place of 90, and took that back after [a review](last-review-of-0.8.0.md). A set-up that is too slow now counts as one, where a restart before it had passed for the fault.
 
 ## Time
 

@@ -21,9 +21,9 @@ import (
 
 const (
 	alice = ID("123456789")
-	// A test that waits for a doubt or an expiry has the short TTL. The others count installs, to which a doubt on a starved machine would add one.
-	shortTTL, longTTL = 3 * time.Second, 10 * time.Second
-	patience          = 30 * time.Second
+	// A busy test machine ends no session of this TTL by accident.
+	ttl      = 3 * time.Second
+	patience = 30 * time.Second
 	// usedPerFlow is what a subscriber uses between each Install and Remove.
 	usedPerFlow = 100
 )
@@ -33,8 +33,7 @@ var profile = Profile{Chain: []Hop{{Service: "nat"}, {Service: "firewall", Rules
 // fleet is the equipment of all sites. It fails the test if a chain is incomplete or installed twice.
 type fleet struct {
 	*kestreltest.Cluster
-	t   *testing.T
-	ttl time.Duration
+	t *testing.T
 
 	mu    sync.Mutex
 	flows map[ID]*flow
@@ -78,9 +77,9 @@ func (f *flow) Remove() {
 }
 
 // newFleet has alice attached at its first site.
-func newFleet(t *testing.T, ttl time.Duration) (*fleet, *site) {
+func newFleet(t *testing.T) (*fleet, *site) {
 	t.Parallel()
-	f := &fleet{Cluster: kestreltest.Start(t, subscribers), t: t, ttl: ttl, flows: map[ID]*flow{}}
+	f := &fleet{Cluster: kestreltest.Start(t, subscribers), t: t, flows: map[ID]*flow{}}
 	first := f.open("subscribers", "r0-s0")
 	require.NoError(t, first.Provision(t.Context(), alice, profile))
 	require.NoError(t, first.Attach(t.Context(), alice))
@@ -92,7 +91,7 @@ func (f *fleet) open(name, at string) *site {
 	s := &site{fleet: f, machine: f.Machine(at, subscribers.Prefix(), "*/reserved/"), owner: name + "@" + at}
 	var err error
 	// Usage is saved only when a chain is removed, which makes the totals exact.
-	s.Controller, err = Open(f.t.Context(), s.machine.Client, s, Settings{Name: name, Address: at + ":8080", Capacity: 100, TTL: f.ttl, SavePeriod: time.Hour})
+	s.Controller, err = Open(f.t.Context(), s.machine.Client, s, Settings{Name: name, Address: at + ":8080", Capacity: 100, TTL: ttl, SavePeriod: time.Hour})
 	require.NoError(f.t, err)
 	return s
 }
@@ -131,7 +130,7 @@ func (f *fleet) usedBytes(id ID) int {
 }
 
 func TestASessionFollowsItsSubscriber(t *testing.T) {
-	f, first := newFleet(t, longTTL)
+	f, first := newFleet(t)
 	second := f.open("subscribers", "r1-s0")
 	require.NoError(t, second.Attach(t.Context(), alice))
 	second.serves(alice)
@@ -157,7 +156,7 @@ func (f *fleet) flowOf(id ID) (found *flow) {
 }
 
 func TestASubscriberIsFoundByPhoneAndByAddress(t *testing.T) {
-	f, first := newFleet(t, shortTTL)
+	f, first := newFleet(t)
 	second, address := f.open("subscribers", "r1-s0"), f.flowOf(alice).address
 	finds := func(identity string, want ID, wantErr error) {
 		id, err := second.Identify(t.Context(), identity)
@@ -179,7 +178,7 @@ func TestASubscriberIsFoundByPhoneAndByAddress(t *testing.T) {
 }
 
 func TestAHopHasCoresOfItsOwnWhileItIsServed(t *testing.T) {
-	f, first := newFleet(t, longTTL)
+	f, first := newFleet(t)
 	const bob = ID("2")
 	demanding := Profile{Chain: slices.Clone(profile.Chain)}
 	demanding.Chain[0].Cores = 2
@@ -201,7 +200,7 @@ func TestAHopHasCoresOfItsOwnWhileItIsServed(t *testing.T) {
 }
 
 func TestAnySiteSendsAQuestionToTheSubscribersOwner(t *testing.T) {
-	f, first := newFleet(t, longTTL)
+	f, first := newFleet(t)
 	second := f.open("subscribers", "r1-s0")
 	ask := func(s *site, id ID) *httptest.ResponseRecorder {
 		answer := httptest.NewRecorder()
@@ -221,7 +220,7 @@ func TestAnySiteSendsAQuestionToTheSubscribersOwner(t *testing.T) {
 }
 
 func TestSitesThatRaceStartOneSession(t *testing.T) {
-	f, first := newFleet(t, longTTL)
+	f, first := newFleet(t)
 	const bob = ID("2")
 	require.NoError(t, first.Provision(t.Context(), bob, profile))
 	var attaching sync.WaitGroup
@@ -233,7 +232,7 @@ func TestSitesThatRaceStartOneSession(t *testing.T) {
 }
 
 func TestAHopThatWasLeftBehindKeepsNoSessionFromStarting(t *testing.T) {
-	f, first := newFleet(t, longTTL)
+	f, first := newFleet(t)
 	second := f.open("subscribers", "r1-s0")
 	// An heir that is queued gets the revoked hop, whatever the pool would choose.
 	hop := alice.hopKey(1)
@@ -255,7 +254,7 @@ func TestAHopThatWasLeftBehindKeepsNoSessionFromStarting(t *testing.T) {
 }
 
 func TestAChainIsInheritedWholeAndFailsBack(t *testing.T) {
-	f, first := newFleet(t, shortTTL)
+	f, first := newFleet(t)
 	heir := f.open("subscribers", "r1-s0")
 	first.machine.Crash()
 	heir.serves(alice)
@@ -264,7 +263,7 @@ func TestAChainIsInheritedWholeAndFailsBack(t *testing.T) {
 }
 
 func TestNothingIsServedInDoubt(t *testing.T) {
-	f, first := newFleet(t, shortTTL)
+	f, first := newFleet(t)
 	resume := first.machine.Doubt(first.lease(alice))
 	f.awaitServer(alice, nil)
 	resume()
@@ -273,7 +272,7 @@ func TestNothingIsServedInDoubt(t *testing.T) {
 }
 
 func TestALostChainComesBackWhole(t *testing.T) {
-	f, first := newFleet(t, shortTTL)
+	f, first := newFleet(t)
 	f.open("subscribers", "r1-s0")
 	lost := first.lease(alice)
 	first.machine.Lose(lost)
@@ -282,7 +281,7 @@ func TestALostChainComesBackWhole(t *testing.T) {
 }
 
 func TestAnUpgradeStaysAtItsSite(t *testing.T) {
-	f, old := newFleet(t, longTTL)
+	f, old := newFleet(t)
 	f.open("subscribers", "r1-s0")
 	upgraded := f.open("subscribers", "r0-s0")
 	require.NoError(t, old.Close(t.Context()))
@@ -296,7 +295,7 @@ func TestAnUpgradeStaysAtItsSite(t *testing.T) {
 }
 
 func TestAPI(t *testing.T) {
-	_, first := newFleet(t, longTTL)
+	_, first := newFleet(t)
 	body := string(encode(profile))
 	for _, step := range []struct {
 		method, path, body string
