@@ -36,7 +36,9 @@ The host's load varied, so the runs of cases prove little by themselves. Each ro
 
 - A swamped cell ends a healthy owner whose touch alone is 7 s late, as a sound cell does.
 - A pressed session with a TTL over the default renews half as often without a period more, so it rides out 0.2 s less of an outage.
-- A check costs one entry, and a page for each waiter. It is left out where it could [cost a waiter a lease](bugs/checked-waiter-loses-own-leases.md), and in a burst.
+- A check costs one entry, and a page for each waiter. It is left out in a burst, and where it could [cost a waiter a lease](bugs/checked-waiter-loses-own-leases.md) in the same cell.
+- **It can still cost one in another cell,** as [a review](last-review-of-0.8.0.md#the-product) found, and that is new. Without the check `cut-waiters-fail-one-by-one` took 13.6 to 13.9 s in four quiet runs, and it had missed the 15 s on busy hosts.
+  Both faults need a waiter whose path drops large packets, and we kept the promise of 15 s. Checking only once the first heir's grant has gone unanswered might cure both, and was not built.
 
 ## Designs that we did not build
 
