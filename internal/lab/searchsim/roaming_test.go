@@ -2,6 +2,7 @@ package searchsim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -51,9 +52,11 @@ func (s *Sim) listOf(site *Site) *hostwire.HostList {
 	return s.cells[site.Region].query(&hostwire.HostsQuery{Home: site.Name})[0]
 }
 
-// hostsOn leaves out what is struck, as receipts are.
+// hostsOn leaves out the receipts, which take the hashes just below the highest.
 func (s *Sim) hostsOn(site *Site) []*hostwire.Listing {
-	return slices.DeleteFunc(s.listOf(site).Listings, (*hostwire.Listing).GetStruck)
+	return slices.DeleteFunc(s.listOf(site).Listings, func(row *hostwire.Listing) bool {
+		return row.Struck && row.Host != math.MaxUint64 && row.Host >= math.MaxUint64-1-math.MaxUint32
+	})
 }
 
 func (w *roaming) act() {
