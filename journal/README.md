@@ -223,6 +223,7 @@ The developers, testers and reviewers whom these pages mention are all language 
 - [An audit of failed acquires, dense cells, lists and counts](audit-of-0.8.0.md): a model-made check before release 0.8.0.
 - [An audit of six voters, pools, routers, reverts and expiry](second-audit-of-0.8.0.md): a second model-made check before release 0.8.0.
 - [An audit of the witness, aliases, numbers and realms](third-audit-of-0.8.0.md): a third model-run check before release 0.8.0.
+- [An audit of bursts, patience, acquires, receipts and damage](fourth-audit-of-0.8.0.md): a fourth model-made check before release 0.8.0.
 - [An idle owner in the audit](an-idle-owner-in-the-audit.md): a false alarm of `keeps-serving`.
 - [A test of permits from outside](test-of-permits.md): a model-made check of liveness.
 - [An operator's check of 0.6.0](operators-check-of-0.6.0.md): a model follows the manual.
