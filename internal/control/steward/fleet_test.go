@@ -47,6 +47,8 @@ type modelGroup struct {
 	desiredAt       time.Time
 	index           uint64
 	failingOver     bool
+	// stays is a site that leads for as long as it votes. Without one, the first desired voter does.
+	stays string
 }
 
 func newFleet(t testing.TB, base *topology.Topology) *fleet {
@@ -141,6 +143,9 @@ func (f *fleet) follow(id group.ID) {
 func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
 	g := f.groups[id]
 	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, Shortage: f.short[id], FailingOver: g.failingOver, MembersIndex: g.index, Desired: &wire.DesiredVoters{Sites: g.desired}}
+	if slices.Contains(g.voters, g.stays) {
+		status.Leader = g.stays
+	}
 	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.voters, g.desired)))) {
 		votes := slices.Contains(g.voters, site)
 		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: votes, Standing: votes && f.up(site) && !f.full[site] && !f.lagging[site], Exhausted: f.full[site]}

@@ -58,9 +58,35 @@ func (r *repairer) relieved(v *view, quorum *wire.Quorum) placement.Relief {
 		return placement.Relief{Voters: current}
 	}
 	bytes, mayCopy := v.bytes(id), r.reliefOf(id).copies.TokensAt(v.now) >= 1
-	return v.planner.Relieved(id, v.home(id), current, v.now.Sub(r.stirredAt) > restedAfter, func(site string) bool {
+	usable := func(site string) bool {
 		return mayCopy && v.open[site] && !r.scout.doubts(v.now, site) && r.scout.hasSpace(site, bytes)
-	})
+	}
+	standing := placement.Standing{Rested: v.now.Sub(r.stirredAt) > restedAfter, LeaderStays: r.secondLeads(v, quorum)}
+	if !standing.LeaderStays {
+		return v.planner.Relieved(id, v.home(id), current, standing, usable)
+	}
+	// The leader's load is counted where it is.
+	led := slices.Concat(current[1:2], current[:1], current[2:])
+	v.planner.Remove(id, current)
+	v.planner.Add(id, led)
+	relief := v.planner.Relieved(id, v.home(id), led, standing, usable)
+	v.planner.Remove(id, led)
+	v.planner.Add(id, current)
+	if sameSites(relief.Voters, current) && relief.Gain > 0 {
+		relief.Voters = slices.Concat(current[:2], relief.Voters[2:])
+	}
+	if relief.Gain == 0 {
+		relief.Voters = current
+	}
+	return relief
+}
+
+// secondLeads reports whether a group's leader has had time to give way to the neighbour before it, and has not.
+// A busy one never does, since all writes would pause.
+func (r *repairer) secondLeads(v *view, quorum *wire.Quorum) bool {
+	id, voters := group.ID(quorum.Group), quorum.Desired
+	return len(voters) > 1 && v.leaders[id].GetLeader() == voters[1] && v.staying.RegionOf(voters[0]) == v.staying.RegionOf(voters[1]) &&
+		v.now.Sub(r.reliefOf(id).at) >= reliefGap
 }
 
 // gains says what each group has to gain from quicker machines.

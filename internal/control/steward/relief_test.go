@@ -109,7 +109,7 @@ func (h *hosts) costs(f *fleet) map[string]float64 {
 	own := map[string]float64{}
 	for id, g := range f.groups {
 		cost := h.siteCores * cmp.Or(h.heat[id], 1)
-		own[g.desired[0]] += 2 * cost
+		own[cmp.Or(f.status(id).Leader, g.desired[0])] += 2 * cost
 		for _, site := range g.voters {
 			if own[site] += cost; site == group.Witness(g.desired) {
 				own[site] -= 0.9 * cost
@@ -298,6 +298,22 @@ func TestAMachineThatTurnsSlowLosesANeededVoterWithinHalfAMinute(t *testing.T) {
 	}
 	f.run(30 * time.Second)
 	require.NotContains(t, f.groups[firstCell].voters, site)
+}
+
+func TestALeaderThatFollowsNoNewOrderLeavesAFullMachine(t *testing.T) {
+	f := newHostedFleet(t, 30, 30, 30)
+	f.hosts.heat = map[group.ID]float64{firstCell: 3}
+	f.run(3 * time.Minute)
+	g := f.groups[firstCell]
+	g.stays = g.desired[0]
+	f.hosts.withheld = func(host uint64) float64 {
+		if host == f.hosts.of[g.stays] {
+			return 0.5
+		}
+		return 0
+	}
+	f.run(2 * time.Minute)
+	require.NotContains(t, g.voters, g.stays)
 }
 
 func TestABusyCellDoesNotFleeFromItsOwnLoad(t *testing.T) {

@@ -61,21 +61,28 @@ type Relief struct {
 	Pressing bool
 }
 
+// Standing is how a group has fared of late.
+type Standing struct {
+	// Rested says that no voter has moved.
+	Rested bool
+	// LeaderStays says that its first voter goes on leading in any order, as that of a busy cell does.
+	LeaderStays bool
+}
+
 // Relieved returns better voters for a counted group that is led from home, by the cheapest means that helps: another
 // order, another site of the same region, or another third region. It takes voters from sites that lack the memory, and from
-// machines where their work would wait long, to usable sites that have both to spare. A majority stays in place. Rested
-// says that no voter has moved lately.
-func (p *Planner) Relieved(id group.ID, home string, voters []string, rested bool, usable func(site string) bool) Relief {
+// machines where their work would wait long, to usable sites that have both to spare. A majority stays in place.
+func (p *Planner) Relieved(id group.ID, home string, voters []string, standing Standing, usable func(site string) bool) Relief {
 	w := p.waits
 	if !Movable(len(voters)) || w.fleet == nil {
 		return Relief{Voters: voters}
 	}
 	margin := 1.0
-	if rested {
+	if standing.Rested {
 		margin = restedFactor
 	}
 	// Another order takes no copy, and may be all that it takes.
-	ranked := w.reranked(id, voters, margin)
+	ranked := w.reranked(id, voters, margin, standing.LeaderStays)
 	w.count(id, voters, -1)
 	w.count(id, ranked, 1)
 	next, gain := p.moved(id, ranked, margin, usable)
@@ -216,11 +223,11 @@ func (p *Planner) bestSite(id group.ID, in string, voters []string, s seat, most
 }
 
 // reranked puts second, in each region, a full voter on a machine that is slower than most, if the other's is clearly quicker. That one leads, or would.
-func (w *waits) reranked(id group.ID, voters []string, margin float64) []string {
+func (w *waits) reranked(id group.ID, voters []string, margin float64, leaderStays bool) []string {
 	next := slices.Clone(voters)
 	for i := 1; i < len(group.Full(next)); i++ {
 		first, second, region := w.machines[next[i-1]], w.machines[next[i]], w.fleet.RegionOf(next[i])
-		if first == nil || second == nil || w.fleet.RegionOf(next[i-1]) != region {
+		if i == 1 && leaderStays || first == nil || second == nil || w.fleet.RegionOf(next[i-1]) != region {
 			continue
 		}
 		if pace := margin * first.pace(0); leastFactor*pace < w.usualIn(region).pace && leastLate*pace < second.pace(0) {
