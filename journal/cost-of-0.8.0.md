@@ -10,7 +10,7 @@ All these commits lack the last fix to the steward's relief of busy leaders (`74
 
 ## The write gap
 
-Seconds at p99. A verdict goes by the median. A star says that the host withheld 15% of the time or more.
+Seconds at p99. A verdict goes by the median. A star says that the host withheld over a tenth of the time.
 
 | Workload | Commit | 0.8.0 | 0.7.0 | Target | Verdict |
 |---|---|---|---|---|---|
