@@ -133,7 +133,7 @@ func TestAMoveEndsAlthoughItsDriverAndItsCallerDie(t *testing.T) {
 		}
 	}
 	check := o.write("r0-s0")
-	driver := o.Site(groupNamed(o.Status(), "cell-1-1").Leader)
+	driver := o.Site(groupNamed(o.awaitLeader("cell-1-1"), "cell-1-1").Leader)
 	var moving sync.WaitGroup
 	moving.Go(func() {
 		(&operator{launchtest.Operator{Cluster: o.Cluster, T: t, At: driver}}).Run("admin", "move-home", "--at-once", "r0-s0", "r1")
@@ -164,7 +164,7 @@ func TestAMoveEndsAlthoughItsDriverAndItsCallerDie(t *testing.T) {
 
 func TestRecordsNeedNoParent(t *testing.T) {
 	o := start(t, "r1-s6", 7, 7, 7)
-	status := o.Status()
+	status := o.awaitLeader("cell-1-1")
 	cell := groupNamed(status, "cell-1-1")
 	o.Expect(2, "unknown home", "get", "nowhere/key")
 	for _, parent := range []string{"root", "region-1"} {

@@ -49,6 +49,12 @@ func (o *operator) await(what string, reached func(*kestrelv1.StatusResponse) bo
 	}
 }
 
+// awaitLeader returns a status that names a group's leader. None does while that hands over.
+func (o *operator) awaitLeader(group string) *kestrelv1.StatusResponse {
+	o.T.Helper()
+	return o.await("a leader of "+group, func(status *kestrelv1.StatusResponse) bool { return groupNamed(status, group).GetLeader() != "" })
+}
+
 func healthy(status *kestrelv1.StatusResponse) bool {
 	return status.Health == kestrelv1.StatusResponse_HEALTHY &&
 		!slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return g.Creating || len(g.Joining) > 0 })
