@@ -46,3 +46,8 @@ We ran `.ci/run` with stubs for its steps and cases. All 227 cases ran exactly o
 - `step_cases` names its cases without `--share`, so they run in alphabetical order. The two longest, of 210 and 200 s, then start among the last seven.
 - After 40 minutes the cases run at full density, however much time the host withholds.
 - The planner's longest model no longer runs under the race detector.
+
+## The last commits
+
+A second model read the three commits that followed. It found the two tests' wait for a leader as strict, and the new line of `missed-faults.txt` right.
+The relief of a busy leader could have named a voter twice, had three of one region stood together. And CI's new guard would have failed a later release that has no case to run alone. Both are fixed.

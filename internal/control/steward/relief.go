@@ -72,11 +72,8 @@ func (r *repairer) relieved(v *view, quorum *wire.Quorum) placement.Relief {
 	relief := v.planner.Relieved(id, v.home(id), led, standing, usable)
 	v.planner.Remove(id, led)
 	v.planner.Add(id, current)
-	if sameSites(relief.Voters, current) && relief.Gain > 0 {
+	if sameSites(relief.Voters, current) && sameSites(relief.Voters[:2], current[:2]) {
 		relief.Voters = slices.Concat(current[:2], relief.Voters[2:])
-	}
-	if relief.Gain == 0 {
-		relief.Voters = current
 	}
 	return relief
 }
