@@ -30,3 +30,7 @@ Twelve packages ran with `GOMAXPROCS=32`, as in CI, at a low priority on the two
 |---|---|---|
 | `TestALongCollectionIsForeseenButNotAllTheTime` | 28 of 30 runs, and none of 30 with two threads. While the marking thread had no processor, the heap grew on, and most looks foresaw a collection | It moves the runtime's goal instead of racing a collection. A new test counts the looks on a model heap. None of 27 runs failed |
 | Four tests of `examples/subscribers` | One run of two. Chains were installed once or twice too often, as after a doubt, and one save was refused | With a TTL of 10 s instead of 3, neither of two runs failed. [A review](last-review-of-0.8.0.md) found that weaker, so we took it back, and they can still fail so |
+
+## A whole run
+
+`go test -timeout 30m ./...` passed on two cores of a quiet host in 28 minutes, at `740dbc27`. Go had cached the results of 15 of its 102 packages with tests.
